@@ -3,6 +3,7 @@ package atmirror_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"hash/crc32"
 	"log/slog"
 	"maps"
@@ -160,7 +161,6 @@ func restoredCopy(t *testing.T, of *atmirror.Engine) *atmirror.Engine {
 	return startOffline(t.Context(), t, cfg)
 }
 
-// The sink starts again at Restored, and stops at InvalidCursor.
 func TestACursorOfFormat1IsKnownAfterAChainOfRestores(t *testing.T) {
 	t.Parallel()
 	const from, name = "testdata/consumers-1", "following"
@@ -177,12 +177,12 @@ func TestACursorOfFormat1IsKnownAfterAChainOfRestores(t *testing.T) {
 				msg, err = conn.Next()
 			}
 		}
-		var refusal *client.Refusal
-		require.ErrorAs(t, err, &refusal)
+		refusal := new(client.Refusal)
+		require.True(t, err == nil || errors.As(err, &refusal), err)
 		return refusal.Name
 	}
 	own, strangers := saved[name].Cursor, saved["loading"].Cursor
-	require.Equal(t, "Restored", refusal(own))
+	require.Empty(t, refusal(own))
 	for _, bad := range []string{strangers, own[1:], own + "," + strangers} {
 		require.Equal(t, "InvalidCursor", refusal(bad))
 	}
@@ -191,14 +191,17 @@ func TestACursorOfFormat1IsKnownAfterAChainOfRestores(t *testing.T) {
 func TestACursorOfFormat1RecoversFromARestore(t *testing.T) {
 	t.Parallel()
 	const from, name = "testdata/consumers-1", "following"
-	restored := restoredCopy(t, startOffline(t.Context(), t, atmirror.Config{Dir: copyNode(t, from)}))
-	conn, err := client.Feed{Name: name, Replace: true}.Dial(t.Context(), restored.Addr(), readConsumersFixture(t, from).Consumers[name].Cursor)
-	require.NoError(t, err)
-	defer conn.Close()
-	var msg client.Message
-	for len(msg.Changes) == 0 {
-		msg, err = conn.Next()
+	restored := startOffline(t.Context(), t, atmirror.Config{Dir: copyNode(t, from)})
+	for range 2 {
+		restored = restoredCopy(t, restored)
+		conn, err := client.Feed{Name: name, Replace: true}.Dial(t.Context(), restored.Addr(), readConsumersFixture(t, from).Consumers[name].Cursor)
 		require.NoError(t, err)
+		defer conn.Close()
+		var msg client.Message
+		for len(msg.Changes) == 0 {
+			msg, err = conn.Next()
+			require.NoError(t, err)
+		}
+		require.Equal(t, "replace", msg.Changes[0].Kind)
 	}
-	require.Equal(t, "replace", msg.Changes[0].Kind)
 }

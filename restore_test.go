@@ -146,6 +146,7 @@ func TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn(t *testing.T) {
 	_, backup := o.Get("/v1/backup")
 	require.NoError(t, o.Net.Play(t.Context()))
 	o.Converge()
+	after, _ := o.first("later", "")
 	// Events of one life are not in the order of their ids.
 	seen := o.lastID
 	o.lastID = 0
@@ -166,6 +167,8 @@ func TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn(t *testing.T) {
 	o.restore(backup)
 	stopped()
 	_, refusal := o.first("resumed", before.Cursor)
+	require.Empty(t, refusal, "the backup has all that it was sent")
+	_, refusal = o.first("later", after.Cursor)
 	require.Equal(t, "InvalidCursor", refusal)
 
 	o.order(http.MethodDelete, "/v1/consumers/dropped")

@@ -30,7 +30,7 @@ func (c *sinkPostgresCmd) Run(ctx context.Context, p *Program, logs logOutput) e
 	return postgres.Sink{
 		Database: c.Database, Nodes: trimmed(c.Node), Workers: c.Workers,
 		Feed:  feedclient.Feed{Name: c.Consumer, Collections: trimmed(c.Only), AllRepos: true, Replace: true, Password: c.Password},
-		Setup: postgres.CreateRecords, Apply: postgres.WriteRecords, Reset: postgres.EmptyRecords,
+		Setup: postgres.CreateRecords, Apply: postgres.WriteRecords, Reset: postgres.EmptyRecords, Forget: postgres.ForgetRecords,
 		Logger: slog.New(slog.NewTextHandler(logs, nil)),
 	}.Run(ctx)
 }

@@ -130,6 +130,8 @@ func (op *Op) Split() (collection, rkey string) {
 type Refusal struct {
 	Name    string `json:"error"`
 	Message string `json:"message"`
+	// Lost may come with the name Restored, if only some shards have gone back.
+	Lost *Lost `json:"lost,omitempty"`
 }
 
 func (r *Refusal) Error() string { return r.Name + ": " + r.Message }
@@ -241,7 +243,7 @@ func (f Feed) describe(ctx context.Context, node string) (consumer, error) {
 func (f Feed) request(ctx context.Context, node, path string) (*http.Request, error) {
 	req, err := nodeapi.NewRequest(ctx, http.MethodGet, node, path, f.Password, nil)
 	if err != nil {
-		return nil, &Refusal{"InvalidRequest", err.Error()}
+		return nil, &Refusal{Name: "InvalidRequest", Message: err.Error()}
 	}
 	return req, nil
 }
@@ -261,6 +263,7 @@ func (c *Conn) Next() (Message, error) {
 		Message
 		Error  string `json:"error"`
 		Reason string `json:"message"`
+		Lost   *Lost  `json:"lost"`
 	}
 	switch err := c.read(&msg); {
 	case err != nil:
@@ -268,7 +271,7 @@ func (c *Conn) Next() (Message, error) {
 	case msg.Error == "Unavailable":
 		return Message{}, errors.New(msg.Reason)
 	case msg.Error != "":
-		return Message{}, &Refusal{msg.Error, msg.Reason}
+		return Message{}, &Refusal{msg.Error, msg.Reason, msg.Lost}
 	}
 	for i := range msg.Changes {
 		msg.Changes[i].Continues, c.inside = c.inside, msg.Changes[i].More

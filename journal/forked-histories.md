@@ -34,20 +34,39 @@ A dead host never answers, so something must give it up. "Unreachable", which ta
 A repo is given up after eight tries, but only once its host has been up for five minutes. Without that, one seed in 48 dropped the repos of a host as it came back, for the failures of its outage.
 One loss remains. If a host's owner and all its repos were in the lost shard, and there is no backup, nothing tells it from the 20,000 dead ones.
 
-## Consumers
+## Consumers: one notion of a fork
 
-Positions in a change log are times. So a fork needs no name: it is a span of time in which this log gave out no position, and a cursor inside it comes from a history that was lost.
-`trust-disk` already went by that, with a notice at each leader's start. A recovery does the same, and also keeps the span in the header, since a notice is trimmed after three days.
-A consumer whose cursor the survivor had goes on exactly. Any other is refused.
+There were three mechanisms. A restore had cluster marks in positions, `trust-disk` had a notice in the log at each leader's start, and a recovery had spans of lost time in the header.
+The last two went by the clock. So they passed a cursor from a majority that was only cut off and went on beside the recovered shard, and a notice was forgotten when the log was trimmed.
 
-## Not built: one notion for restores too
+| Option | |
+|---|---|
+| Each order of the operator notes a lost span, with 32 random bits | The first plan. It stalled on `trust-disk`: a trusted node's shard can elect a leader that writes before it hears of the trust, and the membership group may be down then. It also misses a lone node on an old disk, where no order is given. |
+| A position names the notice that began its leader's term | The notices are trimmed, so lapsed cursors would need a second rule. |
+| **Every leader begins a timeline** (kept) | Nobody needs to know why the log is as it is. It is Raft's own check of term and index, with a random term. |
 
-A restore still has its own mechanism. The plan is to make it a recovery of every shard.
+A leader stores one row: the last timeline, with its head and its `Named`. A position is in the log's past if its timeline has a row whose head is no lower.
+A timeline is a 12-bit counter and 20 random bits. The counter is the row's key, so the rows are a ring that needs no trimming, and two histories share a name once in a million times.
 
-1. A restore notes a lost span in each shard, from the backup's head to the date. Cursors carry the mirror's lineage, and no cluster. `Position.Cluster`, `Former`, `Backup`, `RestoredAt` and both `Rewound` fields go.
-2. Times alone fail where two clusters of one lineage run side by side, as a copy for tests does. So each span gets 32 random bits, and a position has those of the last span before it. That is the review's timeline, and replaces `Position.Lineage`.
-3. A span records `Named` at its start. A cursor in it that has no later `Named` can have that shard replaced, as after a restore today. That would make a recovery cost a quiet mirror's consumer one shard, and not all.
-4. `Restored`, `AckInDoubt` and `Refused` become one field: the span that the consumer was last let past.
-5. `trust-disk` notes a span too, and the leaders' notices go. This is the hard step. A trusted node's shard can elect another leader, which must learn of the trust before it writes, and the membership group may be down then.
+The price is 5 bytes for each shard in a cursor, and one read from the store by each consumer after an election, where the tail in memory used to do.
 
-Old cursors convert on first use: one of `Former` has the timeline before the last span. We left this because the change log's files were being reworked for other faults at the time, and a half-made step would have been a fourth mechanism.
+What came with it:
+
+- A cursor that the backup has now goes on after a restore, and a restore replaces only the shards that changed.
+- A lagging reader's position can be older than the fork, while the marks that it relies on were written after it. All three mechanisms passed that, and the withheld repo was never sent. A position now carries the marks' place until it has read past it.
+- Old formats needed almost nothing. A cluster's whole life is one timeline named by its mark, so the old fields `Cluster` of header and position are read as `Timeline`.
+
+An ack goes back with the log, so timelines cannot judge a consumer without a cursor. That still takes the operator's order, which sets one field, `Loss`. We kept two grades.
+After `trust-disk` a resume means that nothing was lost, and to send 40M repos again would be waste. After a restore or a recovery it sends the shard again; a recovery used to send nothing.
+
+## One shard's cost
+
+On the whole network a shard meets a new account every few seconds, so nearly every lost cursor is refused. Only the consumer knows which DIDs it holds.
+
+| Option | |
+|---|---|
+| Wait until the shard is whole, and then replace its repos | Misses accounts that came and went, and dead hosts'. |
+| A new kind of change, "forget this shard" | Programs that follow the released docs would ignore it, and be wrong. |
+| **The refusal names the shards** (kept) | An old program stops or starts again, as before. A new one deletes those DIDs, and says so in its cursor. |
+
+The refusal brings no ready cursor, since a slow shard can refuse after the others have delivered. The sink reads all its DIDs once to find them, and its other workers wait meanwhile.

@@ -89,7 +89,9 @@ func (s *Sink) runWorkers(ctx context.Context, cfg *pgx.ConnConfig, node string,
 		group.Go(func() error { return databaseError(session.db, session.follow(running)) })
 	}
 	err = group.Wait()
-	if refusal, refused := errors.AsType[*client.Refusal](err); refused && refusal.Name == "Restored" {
+	if refusal, refused := errors.AsType[*client.Refusal](err); refused && refusal.Lost != nil && s.Forget != nil && s.Feed.Replace && unplaced.Load() == 0 {
+		err = s.forgetShards(ctx, cfg, sessions, *refusal.Lost)
+	} else if refused && refusal.Name == "Restored" {
 		err = s.startAgain(ctx, cfg, sessions, err)
 	}
 	return slices.ContainsFunc(sessions, func(s *session) bool { return s.committed }), err

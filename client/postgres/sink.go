@@ -62,6 +62,9 @@ type Sink struct {
 	// Feed.Replace calls it if the database may hold accounts that the mirror does not know, and
 	// then starts again. Without it the sink stops there.
 	Reset func(context.Context, pgx.Tx) error
+	// Forget, if set, deletes what Apply has written of some accounts. It takes the place of Reset
+	// when the mirror has recovered some shards, so that only their accounts are sent again.
+	Forget func(ctx context.Context, tx pgx.Tx, isLost func(did string) bool) error
 
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger

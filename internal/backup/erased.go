@@ -34,9 +34,8 @@ func (s *Source) RemainsOf(ctx context.Context, did string) *Remains {
 	return &Remains{Gone: until.IsZero() && err == nil, Until: until, Error: textOf(err)}
 }
 
-// erasureOf relies on a recovery, like trust-disk, moving Trusted.
 func (s *Source) erasureOf(h store.Header, number uint32) archive.Erasure {
-	return archive.Erasure{History: fmt.Sprintf("%s-%d", s.cluster.ID(), h.Changes.Trusted), Number: number}
+	return archive.Erasure{History: fmt.Sprintf("%s-%d", s.cluster.ID(), h.Changes.Trusted+h.Changes.Era), Number: number}
 }
 
 type remainsRequest struct{ In, DID string }

@@ -35,7 +35,9 @@ func (cs *Consumers) Ack(u Update, a Acked) {
 		c.hold(u)
 		return
 	}
-	if c == nil || c.Restored && !p.recovers() || p.Cluster != 0 || ousts(c.Holder, a.Connection) || Check(u.Header.Changes, c.Consumer, p, true) != nil {
+	if c == nil || ousts(c.Holder, a.Connection) || Check(u.Header.Changes, c.Consumer, p, true) != nil {
+		return
+	} else if standing, _ := cs.judge(u.Header.Changes, p); standing != kept {
 		return
 	}
 	// A newer connection may be repeating what this ack covers, and the next must not skip the rest of that.
@@ -49,13 +51,8 @@ func (cs *Consumers) Ack(u Update, a Acked) {
 			notify(u, c.ID, 0)
 		}
 	}
-	if c.AckInDoubt && !a.Connection.FromAck { // Its cursor has met the notice of any gap.
-		c.AckInDoubt = false
-		u.PutConsumer(c.Consumer)
-	}
-	if c.Restored {
-		c.ack.Position = Position{Slot: c.ack.Position.Slot}
-		cs.resume(u, c)
+	if c.Loss != store.NoLoss && !a.Connection.FromAck {
+		c.goOn(u)
 	}
 	if p.After(c.ack.Position) {
 		p.Slot = max(p.Slot, c.ack.Position.Slot)

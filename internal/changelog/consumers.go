@@ -23,27 +23,32 @@ var (
 	ErrConsumerDiffers  = errors.New("a consumer of this name exists with another filter or detail")
 	ErrTooManyConsumers = fmt.Errorf("the mirror has %d consumers already; drop one that you no longer run", MaxConsumers)
 	ErrSpecTooLarge     = fmt.Errorf("a new consumer's collections may take %d bytes at most; use prefixes", MaxSpecBytes)
-	ErrRestored         = errors.New("the mirror was restored from a backup, and this consumer may have had changes that it no longer has")
-	ErrOtherCluster     = errors.New("the cursor comes from another cluster, or from before a restore")
+	ErrOtherCluster     = errors.New("the cursor comes from another mirror")
 )
 
 // ClusterMark shortens a cluster's ID for positions and consumers' rows. It is never 0.
 func ClusterMark(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) | 1 }
 
 // Lineage returns the mark of the earliest cluster that a log knows of, or 0.
-func Lineage(log store.ChangeLog) uint32 { return cmp.Or(log.Lineage, log.Former, log.Cluster) }
+func Lineage(log store.ChangeLog) uint32 { return cmp.Or(log.Lineage, log.Former, log.Timeline) }
 
-// Era tells a cluster from those that it was restored from.
+// Era is what the cluster knows of the restores and recoveries of a shard.
 type Era struct {
 	Cluster uint32
 	// From is the cluster of its backup, or 0.
 	From    uint32
 	Rewound time.Duration
+	// Recovered names its last recovery in this cluster, and Recoveries counts them.
+	Recovered  uint64
+	Recoveries int
 	// DatedShards is the number of shards if slots keep to the date, and otherwise 0. See [Consumers.Permit].
 	DatedShards int
 	// Ahead is how many microseconds those slots are ahead of the date.
 	Ahead uint64
 }
+
+// Number changes with each restore and each recovery.
+func (e Era) Number() uint64 { return uint64(e.Rewound) + e.Recovered }
 
 // Update is one atomic write of a shard, with its header as of then.
 type Update struct {
@@ -58,6 +63,7 @@ type Consumers struct {
 	era    Era
 	view   store.View
 	byName map[string]*consumer
+	forks  map[uint32]store.Fork // that it has written, and the view may lack
 }
 
 type consumer struct {
@@ -74,21 +80,14 @@ func LoadConsumers(v store.View, era Era) (*Consumers, error) {
 		return nil, err
 	}
 	acks, err := Acks(v)
-	cs := &Consumers{era: era, view: v, byName: map[string]*consumer{}}
+	cs := &Consumers{era: era, view: v, byName: map[string]*consumer{}, forks: map[uint32]store.Fork{}}
 	for _, row := range rows {
 		cs.byName[row.Name] = &consumer{row, acks[row.ID], 2}
 	}
 	return cs, err
 }
 
-// Format1Consumer is a consumer that was an app, and the end of its log.
-type Format1Consumer struct {
-	App  store.App
-	Head uint64
-}
-
-// Start begins the log if the shard has none, takes over the consumers of format 1,
-// and notes where the log stands if the shard has just been restored.
+// Start begins the log if the shard has none, brings it to the present format, and begins the leader's timeline.
 func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 	log := &u.Header.Changes
 	log.Lineage = cmp.Or(Lineage(*log), cs.era.From, cs.era.Cluster)
@@ -96,48 +95,35 @@ func (cs *Consumers) Start(u Update, old []Format1Consumer) {
 		log.Named = namedBefore(u.Header)
 		cs.Renumber(u, math.MaxUint64) // Format 2 made other items of some entries.
 	}
-	if log.Head != 0 && log.Rewound == cs.era.Rewound {
-		noteGap(u)
-	} else if log.Head == 0 {
+	if log.Head == 0 {
 		log.Loads, log.Format1Loads = u.Header.LastRepo, u.Header.LastRepo
 		log.Began, log.AllNumbered = Tick(log, u.Now), u.Header.LastRepo == 0
 	}
-	restored := log.Rewound != cs.era.Rewound
-	if restored {
-		noteRestore(u)
+	if len(old) > 0 { // Their cursors name the cluster.
+		log.Timeline = cs.era.Cluster
 	}
-	log.Cluster, log.Rewound = cs.era.Cluster, cs.era.Rewound
+	older, newEra := log.Format < 4, log.Era != cs.era.Number()
+	if older {
+		cs.upgradeTimelines(u)
+	}
+	if newEra {
+		cs.beginEra(u)
+	} else {
+		cs.beginTimeline(u, log.Head)
+	}
 	for _, o := range old {
-		c := cs.add(u, o.App.Name, o.App.Spec)
-		c.Own, c.HiddenBy, c.Rewound = &store.OwnLog{App: o.App.ID, Start: o.App.Start, Head: o.Head}, 0, o.App.Rewound
-		c.ack.Position = Position{Own: min(max(o.App.Acked, o.App.Start), o.Head)}
-		c.SlotShift = 0 // It was for the ack that this one replaces.
-		if o.App.Lapsed {
-			c.Own.Start = o.Head + 1
-		}
-		if o.App.Dropping {
-			c.Dropped = c.Began
-		}
-		u.ForgetApp(o.App.ID)
-		c.put(u)
+		cs.adoptFormat1(u, o)
 	}
 	for _, c := range cs.byName {
-		if p := &c.ack.Position; restored && p.Slot == 0 && cs.era.DatedShards != 0 {
-			p.Slot = p.Own // The date has too few slots to give one to each byte.
-			c.ack.Put(u.Writes, c.ID)
+		if newEra && c.Own != nil {
+			cs.shiftFormat1(u, c)
 		}
-		if restored {
-			cs.shift(u, c, 0)
-		}
-		older := log.Format < 4
 		if older {
 			cs.upgradeToFormat4(u, c)
 		}
-		// An old restore of format 1 is new to the log, but not to a consumer that has gone on since.
-		if behind := c.Rewound != cs.era.Rewound && !c.Restored; behind || restored || older {
-			c.Restored = c.Restored || behind
-			u.PutConsumer(c.Consumer)
-		}
+	}
+	if older || newEra {
+		cs.putAll(u)
 	}
 	log.Format = version.First
 }
@@ -147,7 +133,7 @@ func (cs *Consumers) add(u Update, name string, spec []byte) *consumer {
 	log.LastConsumer++
 	began := Tick(log, u.Now)
 	c := &consumer{
-		store.Consumer{ID: log.LastConsumer, Name: name, Spec: spec, Began: began, HiddenBy: began, Rewound: cs.era.Rewound},
+		store.Consumer{ID: log.LastConsumer, Name: name, Spec: spec, Began: began, HiddenBy: began},
 		Ack{Position: Position{Log: began, Slot: u.Header.LogFloor + 1}}, 0,
 	}
 	cs.shift(u, c, 0)
@@ -165,45 +151,19 @@ func (c *consumer) put(u Update) {
 func (cs *Consumers) Resume(u Update, name string) {
 	if c := cs.byName[name]; c == nil {
 		cs.admit(u, name, byResume)
-	} else if c.Restored || c.AckInDoubt || c.Refused {
-		if c.Restored { // After a trusted disk, the operator says that nothing was lost.
+	} else if c.Loss != store.NoLoss || c.Refused {
+		if c.Loss == store.CertainLoss { // After a trusted disk, the operator says that nothing was lost.
 			c.Resumed = Tick(&u.Header.Changes, u.Now)
-			if c.Began > u.Header.Changes.Backup && c.Own == nil { // The backup lacks it, so its "now" was in the lost time.
+			if c.Began > u.Header.Changes.LostAt && c.Own == nil { // The backup lacks it, so its "now" was in the lost time.
 				c.ack.Position.Loads = 0
 			}
 			notify(u, c.ID, turnsAgain)
 		}
-		cs.resume(u, c)
+		c.goOn(u)
 	} else if log := u.Header.Changes; checkSure(log, c.Consumer, c.givesOutSlots()) != nil {
 		c.Excused = log.Unsure
 		u.PutConsumer(c.Consumer)
 	}
-}
-
-// RefusesNewNames reports whether a shard may have lost consumers, which it cannot tell from new ones.
-func RefusesNewNames(log store.ChangeLog) bool { return log.Backup != 0 || log.Trusted != 0 }
-
-// One bit of an admission is flipped if it was a resume.
-const (
-	byDrop   = 0
-	byResume = 1 << 31
-)
-
-// admit records an operator's word that a consumer of this name may be created.
-func (cs *Consumers) admit(u Update, name string, by uint32) {
-	if log := u.Header.Changes; RefusesNewNames(log) {
-		u.PutAdmitted(name, cs.admission(log)^by)
-	}
-}
-
-// admission changes with each restore and each trusted disk, since that word may have been used in what they lost. It is never 0.
-func (cs *Consumers) admission(log store.ChangeLog) uint32 {
-	return cs.era.Cluster ^ uint32(log.Trusted<<1)
-}
-
-func (cs *Consumers) resume(u Update, c *consumer) {
-	c.Restored, c.AckInDoubt, c.Refused, c.Rewound = false, false, false, cs.era.Rewound
-	c.put(u)
 }
 
 // AllLoads is above every load number.

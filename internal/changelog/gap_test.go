@@ -60,7 +60,7 @@ func TestATrustedDiskStopsNoConsumerThatHasACursorIsResumedOrIsKnownToBeNew(t *t
 		require.NoError(m.t, err)
 		m.doubtAcks(trusted)
 		_, err = m.Read(changelog.Request{Consumer: early.Consumer, Connection: early.Connection, FromEmpty: early.FromEmpty, From: early.From})
-		require.ErrorIs(m.t, err, changelog.ErrAckDoubted, "it came before the shard was told, and must only come again")
+		require.ErrorIs(m.t, err, changelog.ErrForked, "it came before the shard was told, and must only come again")
 		for _, from := range []changelog.Position{early.From, changelog.Empty, {}} {
 			_, err := m.Open(changelog.Opening{Name: "empty", From: from})
 			require.NoError(m.t, err)
@@ -131,7 +131,7 @@ func TestAConnectionWithoutACursorEndsWhenADiskIsTrusted(t *testing.T) {
 		require.NoError(m.t, err)
 		m.doubtAcks(m.tick())
 		_, err = m.Read(changelog.Request{Consumer: opened.Consumer, Connection: opened.Connection, From: opened.From})
-		require.ErrorIs(m.t, err, changelog.ErrAckDoubted, "it may have a cursor by now, so it must come again")
+		require.ErrorIs(m.t, err, changelog.ErrForked, "it may have a cursor by now, so it must come again")
 		require.False(m.t, m.listedAsRestored(opening.Name))
 		_, err = m.Open(opening)
 		require.ErrorIs(m.t, err, changelog.ErrRewound)

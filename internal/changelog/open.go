@@ -13,7 +13,7 @@ import (
 type Opening struct {
 	Name string
 	Spec []byte
-	// From is where to go on. Only the zero Position and [Empty] may create the consumer, or with Replace one from before a restore.
+	// From is where to go on. Only the zero Position and [Empty] may create the consumer, or with Replace a lost one.
 	From Position
 	// Existing keeps even that from creating it.
 	Existing bool
@@ -45,6 +45,7 @@ type Opened struct {
 	Loads      uint32           // the last load number
 	Connection store.Connection // zero unless it is Sole or Numbered
 	FromEmpty  bool             // see [Request]
+	Lost       bool             // the position that it brought, so its repos are replaced
 }
 
 // FromNow reports whether the consumer did without the repos that were held when it began.
@@ -56,12 +57,15 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	if o.From.isEmpty() {
 		o.From = Empty // Whichever cluster said so.
 	}
-	returning := o.Replace && cs.precedesRestore(*log, o.From)
+	standing, err := cs.judge(*log, o.From)
+	returning := standing != kept && o.Replace
 	switch {
-	case c == nil && o.From.isLost(*log):
-		return Opened{}, ErrRewound
-	case c == nil && o.From.Cluster != 0 && !returning:
+	case err != nil:
+		return Opened{}, err
+	case standing == stranger:
 		return Opened{}, ErrOtherCluster
+	case c == nil && standing != kept && !returning:
+		return Opened{}, refusal(*log)
 	case c == nil && (o.Existing || !o.From.IsZero() && !returning):
 		return Opened{}, ErrUnknownConsumer
 	case c == nil && len(cs.byName) >= MaxConsumers:
@@ -69,7 +73,6 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	case c == nil && len(o.Spec) > MaxSpecBytes:
 		return Opened{}, ErrSpecTooLarge
 	case c == nil:
-		var err error
 		if c, err = cs.create(u, o); err != nil {
 			return Opened{}, err
 		}
@@ -78,7 +81,7 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	case !bytes.Equal(c.Spec, o.Spec):
 		return Opened{}, ErrConsumerDiffers
 	}
-	from, err := cs.resolve(u, c, o)
+	from, err := cs.resolve(u, c, o, standing)
 	if rewound := errors.Is(err, ErrRewound); rewound || err == nil {
 		c.setRefused(u, rewound)
 	}
@@ -88,7 +91,7 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 	if o.Hold && err == nil {
 		c.hold(u)
 	}
-	opened := Opened{Consumer: c.Consumer, From: from, Loads: log.Loads, FromEmpty: o.From.isEmpty()}
+	opened := Opened{Consumer: c.Consumer, From: from, Loads: log.Loads, FromEmpty: o.From.isEmpty(), Lost: standing != kept}
 	if o.Sole && err == nil {
 		opened.Connection = store.Connection{Opened: Tick(log, u.Now), FromAck: o.From.IsZero()}
 		if c.opens++; o.From.IsZero() {
@@ -114,11 +117,12 @@ func (cs *Consumers) create(u Update, o Opening) (*consumer, error) {
 	}
 	log, c := &u.Header.Changes, cs.add(u, o.Name, o.Spec)
 	resumed := admitted == cs.admission(*log)^byResume
-	if resumed && log.Backup != 0 && !o.From.isEmpty() {
+	if resumed && log.LostAt != 0 && !o.From.isEmpty() {
 		c.Resumed, o.FromNow = c.Began, false // Its "now" was in the lost time.
 	}
-	unknown := !resumed && admitted != cs.admission(*log)
-	c.Numbered, c.Restored, c.AckInDoubt = o.Numbered, unknown && log.Backup != 0, unknown && log.Trusted != 0
+	if c.Numbered = o.Numbered; !resumed && admitted != cs.admission(*log) {
+		c.Loss = lossOf(*log)
+	}
 	if o.FromNow {
 		c.Began = max(min(c.Began, cmp.Or(o.Began, c.Began)), log.Began)
 		c.HiddenBy, c.ack.Position.Log, c.ack.Position.Loads = 0, c.Began, log.Loads
@@ -131,26 +135,23 @@ func (cs *Consumers) create(u Update, o Opening) (*consumer, error) {
 }
 
 // resolve returns where a consumer goes on. After a restore it lets one go on by itself that can be made exact.
-func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (from Position, err error) {
+func (cs *Consumers) resolve(u Update, c *consumer, o Opening, standing standing) (from Position, err error) {
 	log, from := u.Header.Changes, o.From
 	restart := func(at Position) {
 		at.Slot = c.ack.Position.Slot
 		from, c.ack.Position, c.Resumed = at, at, 0
-		cs.resume(u, c)
+		c.goOn(u)
 	}
-	switch foreign := from.Cluster != 0; {
-	case foreign && (!o.Replace || !cs.precedesRestore(log, from)):
-		return from, ErrOtherCluster
-	case foreign && from.Cluster == log.Former && from.Log != 0 && from.Log < c.Began && c.Began <= log.Backup:
-		return from, ErrOtherCluster // It is from before a drop.
-	case foreign && !from.IsZero() && c.ack.At == 0 && c.HiddenBy == 0:
+	if standing != kept && o.Replace && !from.IsZero() && c.ack.At == 0 && c.HiddenBy == 0 {
 		// It began now, and has acked in the lost time. If it has to start again, it must not begin now once more.
 		c.ack.At = PositionAt(u.Now)
 		c.ack.Put(u.Writes, c.ID)
-		return cs.resolve(u, c, o)
-	case foreign && from.namedInBackup(log):
-		from = afterRestore(log) // Another shard may yet refuse it, so it counts as restored until it acks.
-	case from.recovers() && o.Replace:
+	}
+	switch {
+	case standing == replaceable && o.Replace:
+		from = afterRestore(log) // Another shard may yet refuse it, so its loss stands until it acks.
+	case standing != kept:
+		return from, refusal(log)
 	case from.isEmpty() && c.ack.At == 0 && c.Own == nil && c.ack.Position.Stale == 0:
 		if p := &c.ack.Position; !o.FromNow && p.Loads != 0 { // It has begun past the repos that were held.
 			p.Loads, p.Branch = 0, p.branchAt(log.Head)
@@ -158,11 +159,11 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (from Position, e
 		restart(c.ack.Position)
 	case from.isEmpty() && o.Replace:
 		restart(Empty.recovering(log))
-	case foreign, c.Restored:
+	case (from.IsZero() || from.isOfFormat1()) && c.Loss == store.CertainLoss:
 		return from, ErrRestored
 	case from.isEmpty():
 		return from, fmt.Errorf("%w: the consumer has acknowledged its start already", ErrLapsed)
-	case from.IsZero() && c.AckInDoubt:
+	case from.IsZero() && c.Loss == store.PossibleLoss:
 		return from, ErrRewound
 	case from.IsZero():
 		if from, err = c.ackFor(u, o); err != nil {
@@ -172,7 +173,9 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening) (from Position, e
 	if from.Doubt > doubtsAll && o.Replace {
 		from = afterRestore(log)
 	}
-	from.Named, from.Lineage = log.Named, log.Lineage
+	if from.enter(log); c.Resumed > from.Log {
+		from.Seen = max(from.Seen, c.Resumed)
+	}
 	return from, cmp.Or(Check(log, c.Consumer, from, o.Replace), checkSure(log, c.Consumer, o.Numbered))
 }
 

@@ -24,8 +24,10 @@ type Position struct {
 	Branch, StaleBranch uint32
 	// Doubt is set after a restore. It may then hold something of a repo that the mirror has yet to load.
 	Doubt uint64
-	// Cluster is set in a position that another cluster gave out, and identifies that one.
-	Cluster uint32
+	// Timeline is the log's when the position was given out.
+	Timeline uint32
+	// Seen, while it is above Log, is how far the log must reach to have the consumer's marks and row as the position needs them.
+	Seen uint64
 	// Named is the log's when it was last sent anything. Format 2 did not record that.
 	Named uint64
 	// Lineage is the log's. It tells a cluster that shares a past with this one from a stranger.
@@ -56,8 +58,8 @@ func (p Position) After(q Position) bool {
 // Append encodes p with Log as its distance from base, which is no lower. The fields that are left out were those of format 2.
 func (p Position) Append(dst []byte, base uint64) []byte {
 	fields := [positionFields]uint64{
-		0: distance(base, p.Log), 1: uint64(p.Loads), 5: p.Doubt, 6: p.Slot, 7: p.Stale, 8: uint64(p.StaleLoads), 10: uint64(p.Cluster), 11: p.Own, 12: p.Asked,
-		15: uint64(p.Lineage), 16: uint64(p.Branch), 17: uint64(p.StaleBranch),
+		0: distance(base, p.Log), 1: uint64(p.Loads), 5: p.Doubt, 6: p.Slot, 7: p.Stale, 8: uint64(p.StaleLoads), 10: uint64(p.Timeline), 11: p.Own, 12: p.Asked,
+		15: uint64(p.Lineage), 16: uint64(p.Branch), 17: uint64(p.StaleBranch), 18: max(p.Seen, p.Log) - p.Log,
 	}
 	if p.Named <= base {
 		fields[13] = distance(base, p.Named)
@@ -77,7 +79,7 @@ func (p Position) Append(dst []byte, base uint64) []byte {
 	return dst
 }
 
-const positionFields = 18
+const positionFields = 19
 
 // distance turns a position into one more than its distance from base, and back. It keeps 0.
 func distance(base, n uint64) uint64 {
@@ -98,11 +100,14 @@ func DecodePosition(b []byte, base uint64) (p Position, rest []byte, err error) 
 	}
 	p = Position{
 		Log: distance(base, f[0]), Loads: uint32(f[1]), Doubt: f[5], Slot: f[6], Stale: f[7], StaleLoads: uint32(f[8]),
-		Cluster: uint32(f[10]), Own: f[11], Asked: f[12], Named: distance(base, f[13]), Lineage: uint32(f[15]),
+		Timeline: uint32(f[10]), Own: f[11], Asked: f[12], Named: distance(base, f[13]), Lineage: uint32(f[15]),
 		Branch: uint32(f[16]), StaleBranch: uint32(f[17]),
 	}
 	if f[14] != 0 {
 		p.Named = base + f[14]
+	}
+	if f[18] != 0 {
+		p.Seen = p.Log + f[18]
 	}
 	return p, d.rest, d.err
 }

@@ -55,7 +55,7 @@ func AllProgress(v store.View) ([]Progress, error) {
 		ack := acks[c.ID]
 		p := Progress{
 			Name: c.Name, Spec: c.Spec, Backlog: log.Bytes - size, LoadsLeft: log.Loads - min(log.Loads, ack.Position.Loads),
-			AckedAt: ack.At, Lapsed: ack.Position.lapsed(log, c) || checkSure(log, c, c.Numbered) != nil, Restored: c.Restored || c.Refused,
+			AckedAt: ack.At, Lapsed: ack.Position.lapsed(log, c) || checkSure(log, c, c.Numbered) != nil, Restored: c.Loss == store.CertainLoss || c.Refused,
 		}
 		if own := ack.Position.Own; own != 0 && own < c.Own.Head {
 			p.Backlog, p.Oldest = p.Backlog+c.Own.Head-own, c.Began

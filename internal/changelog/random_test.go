@@ -50,7 +50,8 @@ type mirror struct {
 	// hidesEarly lets accounts be inactive before their first load.
 	hidesEarly bool
 	// met, if it is kept, is brought up to date by meetings.
-	met meetings
+	met  meetings
+	gaps [][2]uint64 // as in a backup
 }
 
 func eachSeed(t *testing.T, test func(*mirror)) { eachSeedFrom(t, *firstSeed, test) }
@@ -215,6 +216,7 @@ type holding struct {
 	repos map[string]repo
 	sent  int      // changes so far
 	met   meetings // the mirror's, when it gave out the position
+	given uint64   // the head then
 }
 
 // consumer checks each change against what it holds and against the truth.
@@ -252,7 +254,7 @@ func (m *mirror) addConsumer(replace bool) {
 func (c *consumer) connect() error {
 	opened, err := c.m.Open(changelog.Opening{Name: c.name, From: c.saved.at, Replace: c.replace})
 	c.req = changelog.Request{Consumer: opened.Consumer, Filter: c.Filter, Replace: c.replace, From: opened.From}
-	c.held, c.parts, c.atEnd = holding{opened.From, maps.Clone(c.saved.repos), c.saved.sent, c.m.meetings()}, nil, false
+	c.held, c.parts, c.atEnd = holding{opened.From, maps.Clone(c.saved.repos), c.saved.sent, c.m.meetings(), c.m.head()}, nil, false
 	return err
 }
 
@@ -268,7 +270,7 @@ func (c *consumer) step() {
 }
 
 func (c *consumer) ack() {
-	c.saved = holding{c.held.at, maps.Clone(c.held.repos), c.held.sent, c.held.met}
+	c.saved = holding{c.held.at, maps.Clone(c.held.repos), c.held.sent, c.held.met, c.held.given}
 	c.m.Update(func(u changelog.Update, cs *changelog.Consumers) {
 		cs.Ack(u, changelog.Acked{Name: c.name, Position: c.saved.at})
 	})
@@ -312,7 +314,7 @@ func (c *consumer) read() (page changelog.Page) {
 	}
 	require.Equal(m.t, page.Path != "", c.parts != nil)
 	if c.req.From, c.req.Path = page.Next, page.Path; c.parts == nil {
-		c.held.at, c.held.met = page.Next, m.meetings()
+		c.held.at, c.held.met, c.held.given = page.Next, m.meetings(), m.head()
 	}
 	if page.AtEnd && (page.Next.Loads < page.Loads || m.chance(4)) {
 		m.Update(func(u changelog.Update, cs *changelog.Consumers) {

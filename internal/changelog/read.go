@@ -57,7 +57,7 @@ type Page struct {
 	Next   Position
 	Path   string
 	Denied uint64
-	// Marks must be stored before the items are passed on. Whoever does that sets Seen.
+	// Marks must be stored before the items are passed on. Whoever does that sets Seen, here and in Next.
 	Marks []store.Mark
 	Seen  uint64
 	// AtEnd is set if nothing follows yet, and Loads is then the shard's last load number.
@@ -73,8 +73,6 @@ type Page struct {
 func Check(log store.ChangeLog, c store.Consumer, p Position, replace bool) error {
 	var why string
 	switch {
-	case p.isLost(log):
-		return ErrRewound
 	case p.Own != 0 && (c.Own == nil || p.Own > c.Own.Head), p.Own == 0 && p.Log < c.Began:
 		return fmt.Errorf("%w: it is from before the consumer was dropped", ErrLapsed)
 	case p.Log > log.Head:
@@ -159,6 +157,9 @@ func Read(v store.View, log store.ChangeLog, req Request) (_ Page, err error) {
 // end. It reports false if the page has stopped at an entry that takes Read.
 func Follow(entries []Entry, log store.ChangeLog, req Request) (Page, bool) {
 	r := reader{Request: req, Page: Page{Next: req.From, Denied: req.Denied}, log: log}
+	if !req.Follows(&log) {
+		return r.Page, false
+	}
 	hidden := r.outOfReach(entries)
 	r.Next.Named = max(r.Next.Named, log.Named)
 	for i := 0; i < len(entries) && !r.full; i++ {
@@ -173,7 +174,7 @@ func Follow(entries []Entry, log store.ChangeLog, req Request) (Page, bool) {
 // Concerns reports whether a consumer with this filter may have more to do than pass over some entries.
 func (f *Filter) Concerns(consumer uint32, entries []Entry) bool {
 	for i := range entries {
-		if e := &entries[i]; e.form == formNotice && (e.consumer == consumer || e.consumer == everyone) ||
+		if e := &entries[i]; e.form == formNotice && e.consumer == consumer ||
 			e.form != formNotice && f.wantsRepo(e.part.DID) && (!e.plain() || e.only == "" || !f.needsOp(&e.part) || f.Collections.Match(e.only)) {
 			return true
 		}
@@ -193,8 +194,8 @@ func (r *reader) begin() (err error) {
 			return ErrLapsed
 		}
 		return nil
-	} else if r.Next.isLost(r.log) { // Its consumer may be lost too.
-		return ErrRewound
+	} else if err := r.checkTimeline(); err != nil { // Its consumer may be lost too.
+		return err
 	}
 	began := r.Consumer
 	if r.Consumer, err = r.view.Consumer(r.Consumer.ID); err != nil {

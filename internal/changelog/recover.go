@@ -1,7 +1,6 @@
 package changelog
 
 import (
-	"cmp"
 	"hash/crc32"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -9,7 +8,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// After a restore nothing says what a consumer was sent in the time that is lost, so every repo is replaced. That is exact
+// After a restore or a recovery nothing says what a consumer was sent in the time that is lost, so every repo is replaced. That is exact
 // only if the mirror can name each DID that the consumer may hold. A shard names a DID once it has loaded it or seen it
 // inactive. Its log and each position say when that last happened, and a position that is ahead of the backup in this is refused.
 
@@ -28,7 +27,7 @@ func (p Position) isEmpty() bool { return p.IsZero() && p.Stale == allStale }
 
 // recovering returns the position from which a consumer at p is sent the repos that may differ.
 func (p Position) recovering(log store.ChangeLog) Position {
-	next := Position{Log: log.Head, Branch: p.branchAt(log.Head), Doubt: p.Doubt, Slot: p.Slot, Named: log.Named, Lineage: log.Lineage}
+	next := Position{Log: log.Head, Branch: p.branchAt(log.Head), Doubt: p.Doubt, Slot: p.Slot, Named: log.Named, Lineage: log.Lineage, Timeline: log.Timeline}
 	switch {
 	case p.Own != 0:
 		next.Stale = allStale
@@ -50,50 +49,26 @@ func afterRestore(log store.ChangeLog) Position {
 	return Position{Stale: allStale, Doubt: doubtsAll}.recovering(log)
 }
 
-// precedesRestore reports whether a position is from a cluster that this one was restored from, or that shares such a one with it.
-func (cs *Consumers) precedesRestore(log store.ChangeLog, p Position) bool {
-	return p.Cluster != 0 && log.Backup != 0 && (p.Cluster == log.Former || p.Cluster == cs.era.From || cmp.Or(p.Lineage, p.Cluster) == log.Lineage)
-}
-
-// recovers reports whether this cluster gave p out for a recovery from its restore.
-func (p Position) recovers() bool { return p.Cluster == 0 && p.Doubt == doubtsAll }
-
-// namedInBackup reports whether the backup names every DID that a consumer can hold at another cluster's position.
-// If that cluster is not the backup's own, only the very same number shows that the two had named the same.
-func (p Position) namedInBackup(log store.ChangeLog) bool {
-	if p.Named == 0 {
-		return !p.IsZero() && p.Cluster == log.Former && p.Log <= log.Backup
-	}
-	return p.Named == log.BackupNamed || p.Cluster == log.Former && p.Named < log.BackupNamed
-}
-
 // namedBefore returns the first Named of a shard that is new, or of an older format. It is below every position, and rises with
 // the loads. So a backup from before the upgrade gets the same one, if no repo came in between.
 func namedBefore(h *store.Header) uint64 {
 	if log := h.Changes; log.Head != 0 {
-		return uint64(uint16(log.Cluster)|1)<<33 | uint64(log.Loads)
+		return uint64(uint16(log.Timeline)|1)<<33 | uint64(log.Loads)
 	}
 	return 1 + uint64(h.LastRepo) + h.LastID
-}
-
-// noteRestore records where the backup's log ended.
-func noteRestore(u Update) {
-	log := &u.Header.Changes
-	log.Former, log.Backup, log.BackupNamed, log.AllNumbered = log.Cluster, log.Head, log.Named, false
-	log.RestoredAt = Tick(log, u.Now)
 }
 
 // NeedsNumber reports whether an account that was never loaded must be given a load number, so that a recovery
 // visits it. A consumer may have had it from the mirror before a restore.
 func NeedsNumber(log store.ChangeLog, s *actor.State) bool {
-	return log.Backup != 0 && s.Rev == 0 && s.InLog.Load == 0 && (!s.Active() || s.InLog.Hidden != 0)
+	return log.LostAt != 0 && s.Rev == 0 && s.InLog.Load == 0 && (!s.Active() || s.InLog.Hidden != 0)
 }
 
 // NeverLoaded must see each state before it is stored, and retold says that its status has changed. If
 // need be it logs the account as a load of nothing, and reports that.
 func NeverLoaded(u Update, did string, s *actor.State, retold bool) bool {
 	log := u.Header.Changes
-	if !NeedsNumber(log, s) && (log.Backup == 0 || !retold || s.Rev != 0 || s.Active()) {
+	if !NeedsNumber(log, s) && (log.LostAt == 0 || !retold || s.Rev != 0 || s.Active()) {
 		return false
 	}
 	part := Part{Kind: app.Snapshot, DID: did, Status: s.Status, HasOps: true}

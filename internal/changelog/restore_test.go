@@ -3,6 +3,7 @@ package changelog_test
 import (
 	"errors"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,12 +19,24 @@ import (
 
 type backup struct {
 	*pebble.Snapshot
-	cluster uint32
-	met     meetings
+	met meetings
+	// head is its log's, and gaps has the spans of positions that earlier restores had given up.
+	head uint64
+	gaps [][2]uint64
 }
 
-// meetings has the accounts that a mirror has loaded or seen inactive, each with the cluster that first did.
-type meetings map[string]uint32
+func (b backup) has(position uint64) bool {
+	return position <= b.head && !slices.ContainsFunc(b.gaps, func(gap [2]uint64) bool { return gap[0] < position && position <= gap[1] })
+}
+
+func (m *mirror) head() uint64 {
+	h, err := m.View.Header()
+	require.NoError(m.t, err)
+	return h.Changes.Head
+}
+
+// meetings has the accounts that a mirror has loaded or seen inactive, each with the era that first did.
+type meetings map[string]uint64
 
 func (m *mirror) meetings() meetings {
 	if m.met == nil {
@@ -31,7 +44,7 @@ func (m *mirror) meetings() meetings {
 	}
 	for _, did := range m.dids {
 		if s := m.State(did); m.met[did] == 0 && (s.Rev != 0 || s.InLog.Hidden != 0) {
-			m.met[did] = m.era.Cluster
+			m.met[did] = m.era.Number() + 1
 		}
 	}
 	return maps.Clone(m.met)
@@ -44,11 +57,11 @@ func (b backup) covers(h holding) bool {
 			return false
 		}
 	}
-	return !h.at.IsZero() && (h.at.Cluster == b.cluster || len(h.met) == len(b.met))
+	return !h.at.IsZero() && len(h.met) == len(b.met)
 }
 
 func (m *mirror) backup() backup {
-	b := backup{m.db.NewSnapshot(), m.era.Cluster, m.meetings()}
+	b := backup{m.db.NewSnapshot(), m.meetings(), m.head(), m.gaps}
 	m.t.Cleanup(func() { b.Close() })
 	return b
 }
@@ -65,16 +78,24 @@ func (m *mirror) rewind(backup backup) {
 	require.NoError(m.t, errors.Join(it.Close(), batch.Commit(pebble.NoSync)))
 }
 
-// restore puts a new cluster in the mirror's place, and marks the consumers' cursors as the old one's.
+// restore puts a new cluster in the mirror's place.
 func (m *mirror) restore(backup backup) {
-	m.rewind(backup)
-	m.met = maps.Clone(backup.met)
-	for _, c := range m.consumers {
-		if at := &c.saved.at; at.Cluster == 0 && *at != (changelog.Position{}) {
-			at.Cluster = m.era.Cluster
-		}
+	m.goBack(backup, changelog.Era{Cluster: m.era.Cluster + 2, From: m.era.Cluster, Rewound: m.era.Rewound + time.Minute})
+}
+
+// recover keeps the cluster.
+func (m *mirror) recover(backup backup) {
+	era := m.era
+	era.Recovered, era.Recoveries = era.Recovered+1, era.Recoveries+1
+	m.goBack(backup, era)
+}
+
+func (m *mirror) goBack(backup backup, era changelog.Era) {
+	m.gaps = append(slices.Clone(backup.gaps), [2]uint64{backup.head, m.head()})
+	for head := m.head(); changelog.PositionAt(time.Now()) <= head; {
 	}
-	m.era = changelog.Era{Cluster: m.era.Cluster + 2, From: backup.cluster, Rewound: m.era.Rewound + time.Minute}
+	m.rewind(backup)
+	m.met, m.era = maps.Clone(backup.met), era
 	m.Shard = changelogtest.Lead(m.t, m.db, 0, m.era)
 	for _, did := range m.dids {
 		m.Edit(did, func(changelog.Update, *actor.State) {}) // as a leader's first pass does
@@ -169,7 +190,11 @@ func (m *mirror) playRestores() {
 			backups = append(backups, m.backup())
 		}
 		backup := backups[m.rng.IntN(len(backups))]
-		m.restore(backup)
+		if m.chance(2) {
+			m.restore(backup)
+		} else {
+			m.recover(backup)
+		}
 		for _, c := range m.consumers {
 			c.recoverFrom(backup)
 		}
@@ -193,7 +218,17 @@ func (c *consumer) recoverFrom(b backup) {
 	c.replace, c.saved.at = false, changelog.Position{}
 	require.ErrorIs(m.t, c.connect(), changelog.ErrRestored, "without a cursor or replace")
 	if c.saved = saved; !saved.at.IsZero() {
-		require.ErrorIs(m.t, c.connect(), changelog.ErrOtherCluster, "without replace")
+		err := c.connect()
+		if saved.at.Stale+saved.at.Doubt != 0 && errors.Is(err, changelog.ErrLapsed) { // It needs replacements in any case.
+			err = nil
+		}
+		if err == nil || b.has(saved.given) {
+			c.replace = true
+			require.NoError(m.t, errors.Join(err, c.connect()), "the backup has all that it was sent")
+			require.True(m.t, b.has(saved.at.Log))
+			return
+		}
+		require.ErrorIs(m.t, err, changelog.ErrRestored, "without replace")
 	}
 	if c.replace = true; m.chance(6) {
 		c.saved.at = changelog.Position{} // It goes on from its ack.
@@ -328,9 +363,12 @@ func TestACursorFromWritesThatTheSameClusterHasLostIsRefused(t *testing.T) {
 			m.Shard = changelogtest.Lead(m.t, m.db, 0, m.era)
 			m.commit(m.dids[0])
 		}
-		require.NoError(m.t, ahead.connect())
 		_, err := m.Read(ahead.req)
-		require.ErrorIs(m.t, err, changelog.ErrRewound)
+		require.ErrorIs(m.t, err, changelog.ErrForked)
+		if m.chance(2) {
+			m.trim(changelog.Retention{})
+		}
+		require.ErrorIs(m.t, ahead.connect(), changelog.ErrRewound)
 		ahead.saved = holding{at: changelog.Empty, repos: map[string]repo{}}
 		require.NoError(m.t, errors.Join(ahead.connect(), level.connect()))
 		m.settle()
@@ -401,7 +439,6 @@ func TestARestoredMirrorTakesNoStrangersCursorForItsOwn(t *testing.T) {
 		stranger, err := changelogtest.Lead(m.t, changelogtest.NewStore(m.t), 0, changelog.Era{Cluster: 99}).Open(changelog.Opening{Name: c.name})
 		require.NoError(m.t, err)
 		m.restore(m.backup())
-		stranger.From.Cluster = 99
 		for _, name := range []string{c.name, "unknown"} {
 			_, err = m.Open(changelog.Opening{Name: name, From: stranger.From, Replace: true})
 			require.ErrorIs(m.t, err, changelog.ErrOtherCluster)

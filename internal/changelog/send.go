@@ -130,7 +130,7 @@ func (r *reader) readOwnLog() error {
 	own := r.Consumer.Own
 	r.full, r.Page.Path = true, ""
 	if r.Next.Own == own.Head {
-		r.Next = Position{Log: r.Consumer.Began, Slot: r.Next.NextSlot(), Named: r.Next.Named, Lineage: r.Next.Lineage}
+		r.Next = Position{Log: r.Consumer.Began, Slot: r.Next.NextSlot(), Named: r.Next.Named, Lineage: r.Next.Lineage, Timeline: r.Next.Timeline, Seen: r.Next.Seen}
 		return nil
 	}
 	items, err := r.view.ReadLog(own.App, r.Next.Own, r.MaxBytes, true)

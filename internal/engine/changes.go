@@ -44,8 +44,9 @@ func (c *Config) logLimits() shard.LogLimits {
 	return l
 }
 
-func (n *Node) era() changelog.Era {
-	era := changelog.Era{Cluster: changelog.ClusterMark(n.ClusterID()), Rewound: n.cluster.Rewound()}
+func (n *Node) era(shard int) changelog.Era {
+	r := n.cluster.Recovered(shard)
+	era := changelog.Era{Cluster: changelog.ClusterMark(n.ClusterID()), Rewound: n.cluster.Rewound(), Recovered: r.At, Recoveries: r.Count}
 	if from := n.RestoredFrom(); from != "" {
 		era.From = changelog.ClusterMark(from)
 	}
@@ -106,6 +107,7 @@ func (n *Node) ReadChanges(ctx context.Context, shard int, req changelog.Request
 	page, err := n.calls.readChanges.Call(ctx, shard, req)
 	if err == nil && len(page.Marks) > 0 {
 		page.Seen, err = n.calls.putMarks.Call(ctx, shard, marksRequest{req.Consumer, page.Marks})
+		page.Next.Seen = page.Seen
 	} else if errors.Is(err, changelog.ErrRewound) {
 		// The refusal does not wait long for a shard that cannot store it.
 		ctx, cancel := context.WithTimeout(ctx, notePatience)
@@ -138,7 +140,7 @@ func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (p
 		return err
 	}
 	err = n.scrub.Committed(s, read)
-	if release(); errors.Is(err, errReplicaBehind) {
+	if release(); errors.Is(err, errReplicaBehind) || errors.Is(err, changelog.ErrForked) { // It may lack the reader's timeline.
 		current = true
 		err = n.views.Current(ctx, s, read)
 	}

@@ -65,7 +65,7 @@ func orderConsumers(ctx context.Context, l *shard.Leader, placed func(), fn func
 func (n *Node) registerConsumerCalls() consumerCalls {
 	type update = changelog.Update
 	type consumers = *changelog.Consumers
-	n.cluster.Calls().KeepErrors(changelog.ErrTakenOver, changelog.ErrInterrupted, changelog.ErrRewound)
+	n.cluster.Calls().KeepErrors(changelog.ErrTakenOver, changelog.ErrInterrupted, changelog.ErrRewound, changelog.ErrForked)
 	return consumerCalls{
 		openConsumer: onOrder(n, "consumer.open", func(ctx context.Context, l *shard.Leader, o changelog.Opening, placed func()) (opened changelog.Opened, err error) {
 			if err := l.CheckStarted(); err != nil {

@@ -157,7 +157,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	}
 	n := &Node{cfg: cfg, env: env, wired: make(chan struct{}), started: time.Now(), damage: scrub.NewReports()}
 	env.OnDamage, env.Wall.Machine = n.damage.Add, cfg.Clock
-	env.Era, env.Recovered, env.FinishDrop = n.era, n.recovered, n.finishDrop
+	env.Era, env.FinishDrop = n.era, n.finishDrop
 	n.cache = store.NewCache(cfg.CacheBytes)
 	n.db, err = store.Open(store.Options{
 		Dir: filepath.Join(cfg.Dir, "data"), FS: disk, Reserve: replica.Reserve,

@@ -42,11 +42,6 @@ type RecoveryReport struct {
 	Refilling map[int]string `json:"refilling,omitempty"`
 }
 
-func (n *Node) recovered(shard int) (at uint64, count int) {
-	r := n.cluster.Recovered(shard)
-	return r.At, r.Count
-}
-
 type recoveryCall = *rpc.NodeMethod[Recovery, RecoveryReport]
 
 func (n *Node) registerRecovery() recoveryCall {

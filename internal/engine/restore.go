@@ -32,7 +32,7 @@ func (n *Node) SlotShift() uint64 {
 
 // AwaitSlots returns once a reader may give out the shifted slots below one, and how many it may then.
 func (n *Node) AwaitSlots(ctx context.Context, shard int, wish changelog.Wish, below uint64) (permitted uint64, _ error) {
-	era := n.era()
+	era := n.era(0)
 	if era.DatedShards == 0 {
 		return n.reserveSlots(ctx, shard, wish, below)
 	}

@@ -34,7 +34,14 @@ type shardAcks struct {
 	connection   store.Connection
 	former       store.Connection // that had the consumer before
 	acked, saved changelog.Position
-	sent         uint64 // the position after the last items
+	sent         uint64             // the position after the last items
+	given        changelog.Position // that the connection brought
+	lost         bool               // the shard does not go on from that
+}
+
+// takes leaves out a lost position, which by a wrong clock could be after all that follow it.
+func (s *shardAcks) takes(p changelog.Position) bool {
+	return p.After(s.acked) && (!s.lost || p.Timeline != s.given.Timeline)
 }
 
 func (a *acks) sent(shard int, next changelog.Position) {
@@ -49,18 +56,21 @@ func (sub *Subscription) Ack(c Cursor) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for shard, p := range c {
-		if p.Cluster == 0 && p.After(a.shards[shard].acked) {
+		if a.shards[shard].takes(p) {
 			a.shards[shard].acked = p
 		}
 	}
 }
 
 // opened lets a shard's acks be saved.
-func (a *acks) opened(shard int, o changelog.Opened) {
+func (a *acks) opened(shard int, given changelog.Position, o changelog.Opened) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	s := &a.shards[shard]
 	s.open, s.connection, s.former = true, o.Connection, o.Consumer.Holder
+	if s.given, s.lost = given, o.Lost; s.lost {
+		s.acked = changelog.Position{}
+	}
 }
 
 // Connection returns the subscription's connection in a shard, and the one that had the consumer until then. Both are zero until it is open there.

@@ -19,7 +19,7 @@ func TestAnAckThatCoversNewChangesIsSavedAtOnceHoweverManyAreIdle(t *testing.T) 
 		sub := &Subscription{name: strconv.Itoa(i), acks: acks{shards: make([]shardAcks, 1)}}
 		opened, err := shard.Open(changelog.Opening{Name: sub.name})
 		require.NoError(t, err)
-		sub.acks.opened(0, opened)
+		sub.acks.opened(0, changelog.Position{}, opened)
 		subs = append(subs, sub)
 	}
 	// ackAll acks a new commit that only the last was sent, and returns whose acks were saved.

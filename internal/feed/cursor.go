@@ -83,16 +83,32 @@ func (s Scope) ParseCursor(text string) (Cursor, error) {
 // parseInto is ParseCursor with the caller's memory, since a busy consumer acks every few commits.
 func (s Scope) parseInto(merged Cursor, text string) error {
 	clear(merged)
-	covered := make([]bool, s.Shards)
+	// This cluster's places come first, and one from before a restore never displaces them, whatever the clocks said.
+	covered, own, foreign := make([]bool, s.Shards), Cursor(nil), []string(nil)
 	take := func(shard int, p changelog.Position) {
-		if s.Part.Has(shard) {
+		if s.Part.Has(shard) && (own == nil || own[shard].IsZero()) {
 			covered[shard], merged[shard] = true, further(merged[shard], p)
 		}
 	}
+	var emptied []int
 	for piece := range strings.SplitSeq(text, ",") {
-		if text == "" || !s.parsePiece(piece, take) {
+		if shard, ok := s.emptiedShard(piece); ok {
+			emptied = append(emptied, shard)
+		} else if piece != text && s.hasOtherMark(piece) {
+			foreign = append(foreign, piece)
+		} else if text == "" || !s.parsePiece(piece, take) {
 			return s.badCursor()
 		}
+	}
+	if foreign != nil {
+		own = slices.Clone(merged)
+	}
+	if slices.ContainsFunc(foreign, func(piece string) bool { return !s.parsePiece(piece, take) }) {
+		return s.badCursor()
+	}
+	for _, shard := range emptied {
+		merged[shard] = changelog.Position{}
+		take(shard, changelog.Empty)
 	}
 	for shard := range covered {
 		if s.Part.Has(shard) && !covered[shard] {
@@ -106,7 +122,7 @@ func (s Scope) badCursor() error {
 	return fmt.Errorf("%w: it is damaged, or is not for consumer %q or this part of it, or comes from another cluster or from before a restore", ErrBadCursor, s.Consumer)
 }
 
-// further prefers a place to none, and this cluster's position to one from before a restore, whatever the clocks said.
+// further prefers a place to none.
 func further(p, q changelog.Position) changelog.Position {
 	switch none := (changelog.Position{}); {
 	case q == none:
@@ -114,7 +130,7 @@ func further(p, q changelog.Position) changelog.Position {
 		if p.IsZero() {
 			return q
 		}
-	case p == none, p.Cluster != 0 && q.Cluster == 0, (p.Cluster == 0) == (q.Cluster == 0) && q.After(p):
+	case p == none, q.After(p):
 		return q
 	}
 	return p
@@ -142,7 +158,7 @@ func (s Scope) parsePiece(text string, take func(shard int, p changelog.Position
 		if cluster := s.earlierIssuer(raw[:n], binary.BigEndian.Uint32(raw[n:])); cluster != 0 {
 			s.Shift = 0 // No shard goes on from these places.
 			return s.parseFormat1(raw[:n], func(shard int, p changelog.Position) {
-				p.Cluster = cluster
+				p.Timeline = cluster
 				take(shard, p)
 			})
 		}
@@ -182,8 +198,8 @@ func (s Scope) parse(raw []byte, take func(int, changelog.Position)) bool {
 		p, rest, err := changelog.DecodePosition(raw, head[2])
 		if raw = rest; err != nil {
 			return false
-		} else if p.Cluster == 0 && cluster != own {
-			p.Cluster = cluster
+		} else if p.Timeline == 0 && cluster != own {
+			p.Timeline = cluster
 		}
 		if lineage = cmp.Or(p.Lineage, lineage); !p.IsZero() {
 			p.Lineage = lineage

@@ -40,7 +40,7 @@ func TestJoinedCursorsGiveEachShardsFurthestPosition(t *testing.T) {
 		require.Equal(t, c.want == nil, err != nil, "%s: %v", name, err)
 		for shard, log := range c.want {
 			require.Equal(t, log, got[shard].Log, name)
-			require.Equal(t, log > 90, got[shard].Cluster != 0, name)
+			require.Equal(t, log > 90, got[shard].Timeline != 0, name)
 		}
 	}
 }
@@ -71,7 +71,7 @@ func TestACursorOfFormat1IsKnownByTheMarkOfAnyCluster(t *testing.T) {
 		scope.Lineage = changelog.ClusterMark(first)
 		cursor, err := scope.ParseCursor(text)
 		require.NoError(t, err)
-		require.Equal(t, Cursor{{Own: 5, Cluster: scope.Lineage}}, cursor)
+		require.Equal(t, Cursor{{Own: 5, Timeline: scope.Lineage}}, cursor)
 	}
 }
 

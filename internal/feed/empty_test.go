@@ -57,10 +57,10 @@ func TestAConsumerThatBeganNowInTheLostTimeStartsAgainFromSnapshots(t *testing.T
 		dids, former := node.load(12, 1), changelog.ClusterMark("former")
 		for _, shard := range node.shards {
 			shard.Update(func(u changelog.Update, _ *changelog.Consumers) {
-				u.Header.Changes.Backup, u.Header.Changes.Former = u.Header.Changes.Head, former
+				u.Header.Changes.LostAt, u.Header.Changes.Lineage = u.Header.Changes.Head, former
 			})
 		}
-		lost, up := changelog.Position{Log: 1 << 60, Named: 1 << 60, Cluster: former}, node.takeDown(1)
+		lost, up := changelog.Position{Log: 1 << 60, Named: 1 << 60, Timeline: former}, node.takeDown(1)
 		if hears {
 			time.AfterFunc(100*time.Millisecond, up)
 		}

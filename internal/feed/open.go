@@ -2,8 +2,8 @@ package feed
 
 import (
 	"cmp"
-	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,7 +32,7 @@ type opener struct {
 	patience <-chan time.Time // nil once it has run out
 }
 
-// answer is a shard's. With an error, the shard lacks the consumer.
+// answer is a shard's. With an error, the shard lacks the consumer, or has lost writes.
 type answer struct {
 	feed   *shardFeed
 	opened changelog.Opened
@@ -68,20 +68,13 @@ func (op *opener) ask(l *shardFeed, existing bool) {
 	}
 	op.waiting++
 	sub.done.Go(func() {
-		ctx := sub.ctx
-		if l.from.Cluster != 0 && opening.FromNow { // Each shard must see the cursor, though another has refused it.
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))
-			defer cancel()
-			defer context.AfterFunc(sub.ctx, func() { time.AfterFunc(lastAckTimeout, cancel) })()
-		}
-		opened, err := sub.service.node.OpenConsumer(ctx, l.shard, opening)
+		opened, err := sub.service.node.OpenConsumer(sub.ctx, l.shard, opening)
 		if err == nil {
 			l.req.Consumer, l.req.Connection, l.req.From, l.req.Seen = opened.Consumer, opened.Connection, opened.From, opened.Head
 			l.req.FromEmpty, l.present = opened.FromEmpty, changelog.Position{Log: opened.Head, Loads: opened.Loads}
-			sub.acks.opened(l.shard, opened)
+			sub.acks.opened(l.shard, l.from, opened)
 			close(l.opened)
-		} else if !existing || !l.from.IsZero() || !errors.Is(err, changelog.ErrUnknownConsumer) {
+		} else if !isLoss(err) && (!existing || !l.from.IsZero() || !errors.Is(err, changelog.ErrUnknownConsumer)) {
 			sub.stop(err)
 			return
 		}
@@ -95,6 +88,10 @@ func (op *opener) run(ready func()) {
 	for op.waiting > 0 {
 		select {
 		case a := <-op.answers:
+			if isLoss(a.err) {
+				op.refuse(a)
+				return
+			}
 			op.take(a)
 		case <-op.patience:
 			op.patience = nil
@@ -122,6 +119,25 @@ func (op *opener) run(ready func()) {
 			ready()
 		}
 	}
+}
+
+// refuse waits a little for the other shards, so that each sees the cursor, and the error names all that refuse it.
+func (op *opener) refuse(first answer) {
+	lost := &LostError{first.err, []int{first.feed.shard}, op.sub.service.node.Shards()}
+	for timeout := time.After(lastAckTimeout); op.waiting > 0; op.waiting-- {
+		select {
+		case a := <-op.answers:
+			if isLoss(a.err) {
+				lost.Shards = append(lost.Shards, a.feed.shard)
+			}
+		case <-timeout:
+			op.waiting = 0
+		case <-op.sub.ctx.Done():
+			return
+		}
+	}
+	slices.Sort(lost.Shards)
+	op.sub.stop(lost)
 }
 
 func (op *opener) take(a answer) {

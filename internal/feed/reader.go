@@ -176,6 +176,8 @@ func (r *Reader[T]) readTail(l *shardFeed, t *tail) (c Chunk[T]) {
 	case r.historyRead(l):
 	case t == nil || t.log.Head <= l.req.From.Log:
 		r.askForRepos(l)
+	case !l.req.Follows(&t.log):
+		r.leaveTail(l, t)
 	case !concerned:
 		l.req.From.Log, l.loads = t.log.Head, max(l.loads, t.log.Loads)
 		r.cursor[l.shard] = l.req.From

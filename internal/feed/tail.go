@@ -175,7 +175,7 @@ func (w *watchedTail) extend(more changelog.Tail) error {
 	if more.Log.Head <= t.log.Head {
 		return nil
 	}
-	gap := more.After > t.log.Head
+	gap := more.After > t.log.Head || more.Log.Timeline != t.log.Timeline // Its last entries may be lost.
 	if gap {
 		t = tail{after: more.After}
 	} else if t.size > tailBytes {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
@@ -115,6 +116,9 @@ type session struct {
 	opened chan struct{}
 	scope  Scope
 	sub    *Subscription
+
+	// foreign is set if the cursor is from another cluster, and replace if the consumer takes replacements.
+	foreign, replace atomic.Bool
 }
 
 func (s *session) run(ctx context.Context) error {
@@ -146,6 +150,8 @@ func (s *session) open(ctx context.Context, query url.Values) error {
 		if o.From, err = s.Service.parseCursor(ctx, s.scope, text); err != nil {
 			return err
 		}
+		s.foreign.Store(s.scope.isForeign(text, o.From))
+		s.replace.Store(o.Replace)
 	}
 	// A consumer that exists goes on, since it cannot change what it asks for.
 	empty := s.Kept.CheckOverlap(o.Spec.Collections)
@@ -348,7 +354,8 @@ func (s *session) sayWhy(err error) {
 	switch {
 	case errors.Is(err, ErrBadRequest), errors.Is(err, changelog.ErrTooManyConsumers), errors.Is(err, changelog.ErrSpecTooLarge):
 		name = "InvalidRequest"
-	case errors.Is(err, ErrBadCursor), errors.Is(err, changelog.ErrOtherCluster):
+	case errors.Is(err, ErrBadCursor), errors.Is(err, changelog.ErrOtherCluster),
+		s.foreign.Load() && (errors.Is(err, changelog.ErrRewound) || isLoss(err) && !s.replace.Load()):
 		name = "InvalidCursor"
 	case errors.Is(err, changelog.ErrLapsed):
 		name = "CursorLapsed"
@@ -373,7 +380,11 @@ func (s *session) sayWhy(err error) {
 	default:
 		code = websocket.CloseTryAgainLater
 	}
-	msg, _ := json.Marshal(map[string]string{"error": name, "message": message}) // Strings always marshal.
+	fields := map[string]any{"error": name, "message": message}
+	if lost, ok := errors.AsType[*LostError](err); ok && !s.foreign.Load() {
+		fields["lost"] = lost
+	}
+	msg, _ := json.Marshal(fields) // They always marshal.
 	if s.write(msg) == nil {
 		_ = s.conn.WriteMessage(websocket.CloseMessage, websocket.FormatCloseMessage(code, name)) // The reason has been given.
 	}

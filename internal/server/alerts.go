@@ -82,7 +82,7 @@ var rules = []struct {
 	}},
 	{"ConsumerRestored", Critical, func(s *Status, raise raiser) {
 		for _, c := range s.Consumers {
-			raise(c.Restored && !c.Lapsed, "consumer %s may have had writes that a restore or trust-disk gave up, and gets nothing until it takes replacements, or is dropped or resumed", c.Name)
+			raise(c.Restored && !c.Lapsed, "consumer %s may have had writes that a restore, a recovery or trust-disk gave up, and gets nothing until it takes replacements, or is dropped or resumed", c.Name)
 		}
 	}},
 	{"BackupOld", Warning, backupOld},

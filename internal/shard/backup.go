@@ -50,11 +50,3 @@ func (l *Leader) CommitLayers(ctx context.Context, fn func(*store.Stack, *store.
 	}
 	return l.log.Commit(ctx, func(e *entry.Entry) { fn(e.Stack, e.Writes) })
 }
-
-// recovered names the shard's last recovery, and counts them.
-func (l *Leader) recovered() (at uint64, count int) {
-	if l.env.Recovered == nil {
-		return 0, 0
-	}
-	return l.env.Recovered(int(l.shard))
-}

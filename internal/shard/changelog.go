@@ -52,7 +52,7 @@ func (l *Leader) loadConsumers() (apps []store.App, old []changelog.Format1Consu
 		}
 		old = append(old, changelog.Format1Consumer{App: row, Head: head})
 	}
-	l.consumers, err = changelog.LoadConsumers(l.view, l.env.Era())
+	l.consumers, err = changelog.LoadConsumers(l.view, l.env.Era(l.ID()))
 	return apps, old, err
 }
 

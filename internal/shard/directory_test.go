@@ -37,7 +37,7 @@ func leadAlone(t *testing.T, h Hosts, r Resolver) (*Leader, *lastingLead) {
 	require.NoError(t, err)
 	env := &Env{
 		DB: db, Shards: 1, Logger: logger, Pacer: pace.New(), Hosts: h, Resolver: r,
-		Limits: LogLimits{Age: time.Hour, Bytes: 1 << 30}, Era: func() changelog.Era { return changelog.Era{} },
+		Limits: LogLimits{Age: time.Hour, Bytes: 1 << 30}, Era: func(int) changelog.Era { return changelog.Era{} },
 	}
 	lead := &lastingLead{shortLead: shortLead{ctx: t.Context(), entries: make(chan func(), 1000), db: db}}
 	l, err := New(env, 0, lead, func() bool { return false })

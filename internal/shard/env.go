@@ -63,8 +63,7 @@ type Env struct {
 	Apps   []app.Config
 	Limits LogLimits
 	// Era identifies the cluster. FinishDrop, which must not block, drops a consumer in all shards.
-	Era        func() changelog.Era
-	Recovered  func(shard int) (at uint64, count int)
+	Era        func(shard int) changelog.Era
 	FinishDrop func(name string, ordered uint64)
 
 	// Chosen limits the mirror to repos that the operator added.

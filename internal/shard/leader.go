@@ -130,11 +130,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 		l.streams = append(l.streams, &stream{l: l, source: src})
 	}
 	// It fails only once the lead is over, which Run then finds.
-	_, _ = l.log.Submit(func(e *entry.Entry) {
-		at, count := l.recovered()
-		l.consumers.NoteFork(e.Changes(), at, count)
-		l.consumers.Start(e.Changes(), format1)
-	})
+	_, _ = l.log.Submit(func(e *entry.Entry) { l.consumers.Start(e.Changes(), format1) })
 	return l, nil
 }
 

@@ -115,7 +115,7 @@ func TestLeadersThatEachLoseTheirLastEntriesApplyEveryCommitOnce(t *testing.T) {
 			env := &Env{
 				DB: db, Shards: 1, Logger: logger, Pacer: pace.New(), Hosts: mute{}, Resolver: directory{repos: repos},
 				Apps: []app.Config{{Name: "tally", App: tally{}}}, Limits: LogLimits{Age: time.Hour, Bytes: 1 << 30},
-				Era:     func() changelog.Era { return changelog.Era{} },
+				Era:     func(int) changelog.Era { return changelog.Era{} },
 				Sources: []Source{{Origin: "relay", Subscribe: func(_ int, after atp.Seq, _ firehose.Mark) Tail { return &replayed{frames, after} }}},
 			}
 			var header store.Header

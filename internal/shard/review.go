@@ -47,8 +47,7 @@ func (l *Leader) loadReviews() error {
 	}
 	var empty bool
 	l.log.Locked(func(h *store.Header) { empty = h.LastRepo == 0 })
-	recovered, _ := l.recovered()
-	state := store.Reviews{ByRelay: map[string]store.Review{}, Era: int64(l.env.Era().Rewound) + int64(recovered) + 1}
+	state := store.Reviews{ByRelay: map[string]store.Review{}, Era: int64(l.env.Era(l.ID()).Number()) + 1}
 	// A relay's owner may have its list as read although this shard lacks the takedowns in it: a backup
 	// copies one shard after another, and those of a relay that was left out for a while have been lifted.
 	stale := stored.Era != state.Era

@@ -47,7 +47,7 @@ func withNamedHost(t *testing.T, dids int, test func(t *testing.T, l *Leader, re
 			lead, seen := &shortLead{ctx: ctx, entries: make(chan func(), 1000), db: db}, new(sync.Map)
 			env := &Env{
 				DB: db, Shards: 1, Logger: logger, Pacer: pace.New(), Hosts: announced{hosts: seen},
-				Limits: LogLimits{Age: time.Hour, Bytes: 1 << 30}, Era: func() changelog.Era { return changelog.Era{} },
+				Limits: LogLimits{Age: time.Hour, Bytes: 1 << 30}, Era: func(int) changelog.Era { return changelog.Era{} },
 			}
 			for _, option := range options {
 				option(env)

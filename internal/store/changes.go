@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -30,24 +29,19 @@ type ChangeLog struct {
 	// Began is the first position.
 	Began uint64 `cbor:"8,keyasint,omitempty"`
 
-	// Cluster and Rewound are those of the cluster that writes the log. If that was restored,
-	// Former is the cluster of the backup, and Backup the head that the log had there.
-	Cluster uint32        `cbor:"9,keyasint,omitempty"`
-	Rewound time.Duration `cbor:"10,keyasint,omitempty"`
-	Former  uint32        `cbor:"11,keyasint,omitempty"`
-	Backup  uint64        `cbor:"12,keyasint,omitempty"`
-	// RestoredAt is the first position after the last restore. Format 2 did not record that.
-	RestoredAt uint64 `cbor:"20,keyasint,omitempty"`
+	// Timeline names the stretch of the log that is being written.
+	Timeline uint32 `cbor:"9,keyasint,omitempty"`
+	// Era names the shard's last restore or recovery, and LostAt is the first position after that.
+	Era    uint64 `cbor:"10,keyasint,omitempty"`
+	LostAt uint64 `cbor:"20,keyasint,omitempty"`
 	// Trusted is the last time, as a position, at which an operator trusted a disk that may have lacked writes.
 	Trusted uint64 `cbor:"26,keyasint,omitempty"`
-	// Forked names the shard's last recovery, and Lost has the positions that recoveries have given up.
-	Forked uint64 `cbor:"60,keyasint,omitempty"`
-	Lost   []Span `cbor:"61,keyasint,omitempty"`
+	Format3Log
 
 	// Named is the position at which a DID was last loaded or seen inactive for the first time, or a smaller number
-	// if none has been in this format. BackupNamed is the backup's.
+	// if none has been in this format. NamedAtLoss is what it was at LostAt.
 	Named       uint64 `cbor:"22,keyasint,omitempty"`
-	BackupNamed uint64 `cbor:"23,keyasint,omitempty"`
+	NamedAtLoss uint64 `cbor:"23,keyasint,omitempty"`
 	// Lineage is the earliest cluster that the log knows itself to come from. Restores keep it.
 	Lineage uint32 `cbor:"25,keyasint,omitempty"`
 	// Unsure is the position of the last resync of a damaged copy, which may lack deletes.
@@ -57,9 +51,6 @@ type ChangeLog struct {
 	// AllNumbered is set once every account that a consumer may hold has a load number.
 	AllNumbered bool `cbor:"24,keyasint,omitempty"`
 }
-
-// Span is the positions between two.
-type Span struct{ After, Before uint64 }
 
 // PutChange writes the log's entry at a position.
 func (w *Writes) PutChange(position uint64, entry []byte) {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
@@ -20,12 +19,9 @@ type Consumer struct {
 	// Dropped is the time of the order to drop it, in Unix microseconds, until all shards have had that.
 	Dropped uint64 `cbor:"6,keyasint,omitempty"`
 
-	// Rewound is the cluster's when it was added or last went on after a restore.
-	Rewound time.Duration `cbor:"7,keyasint,omitempty"`
-	// Restored is set from a restore until it goes on. Format 2 also had the keys 8, 9 and 11.
-	Restored bool `cbor:"10,keyasint,omitempty"`
-	// AckInDoubt is set from [ChangeLog.Trusted] until it is resumed, starts again, or shows that it keeps a cursor.
-	AckInDoubt bool `cbor:"32,keyasint,omitempty"`
+	// Loss is the worst since it was last resumed, started again, or acked with a cursor.
+	Loss Loss `cbor:"40,keyasint,omitempty"`
+	Format3Consumer
 	// Refused is set if its last connection was stopped because of a trusted disk.
 	Refused bool `cbor:"33,keyasint,omitempty"`
 	// Excused is the last [ChangeLog.Unsure] past which an operator has let it go on.
@@ -59,6 +55,16 @@ type Consumer struct {
 	Asked  uint64 `cbor:"16,keyasint,omitempty"`
 	Answer []byte `cbor:"17,keyasint,omitempty"`
 }
+
+// Loss says whether a consumer's ack has gone back with the log.
+type Loss uint8
+
+// The losses.
+const (
+	NoLoss       Loss = iota
+	PossibleLoss      // a disk was trusted
+	CertainLoss       // the shard was restored or recovered
+)
 
 // Connection is one opening of a consumer in a shard.
 type Connection struct {

@@ -45,6 +45,7 @@ const (
 	tagLoad      = 'L' // load number -> DID
 	tagMark      = 'M' // consumer, any branch, load number, position -> withheld or not
 	tagConsumer  = 'N' // consumer -> Consumer
+	tagFork      = 'T' // the remainder of a timeline -> Fork
 	tagAside     = 'X' // what is kept of erased accounts for some consumers; see aside.go
 	tagChangeRun = 'R' // position -> ID of the run with the entry's ops, whose keys end in last paths
 )

@@ -33,7 +33,7 @@ var (
 	repoTags     = []byte{tagState, tagPack, tagRow, tagInbox, tagLoad}
 	layerTags    = []byte{tagApp, tagLayers, tagOpened, tagStage, tagMerged}
 	appTags      = slices.Concat(layerTags, []byte{tagAppInfo, tagRetired, tagIntent, tagLog, tagOldPublished, tagOldStage})
-	logTags      = []byte{tagChange, tagErasure, tagChangeRun}
+	logTags      = []byte{tagFork, tagChange, tagErasure, tagChangeRun}
 	consumerTags = []byte{tagConsumer, tagAck, tagMark}
 )
 
@@ -109,6 +109,7 @@ func (w *salvager) beginHeader() {
 		w.out.fail(err)
 	} else if from := w.Header; from != nil {
 		h.Format, h.Scope, h.Collections, h.Fitting.Order = from.Format, from.Scope, from.Collections, from.Fitting.Order
+		h.Changes.Lineage = from.Changes.Lineage
 		h.Directory, h.DirectoryRead = from.Directory, from.DirectoryRead // Its own lookups cost less than the whole export again.
 	}
 	h.Repos, h.Records, h.Unkept, h.Fitting.Lacking = Tallies{}, 0, 0, 0

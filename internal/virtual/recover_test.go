@@ -3,6 +3,7 @@ package virtual
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/client"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	members "github.com/larkfeed/atmirror/internal/cluster"
@@ -54,8 +56,8 @@ func TestRecoveryChild(t *testing.T) {
 		a.nodes = slices.DeleteFunc(a.nodes, isLost)
 		node := a.nodes[0]
 
-		consumer := a.follow()
-		defer func() { _ = consumer.stop() }()
+		consumer, keeper := a.follow(false), a.follow(true)
+		defer func() { _, _ = consumer.stop(), keeper.stop() }()
 		for shard := range a.cfg.Shards {
 			_, err := node.OpenConsumer(a.ctx, shard, changelog.Opening{Name: "dropped"})
 			require.NoError(t, err)
@@ -128,7 +130,7 @@ func TestRecoveryChild(t *testing.T) {
 		want := a.commit(excluded, 10*time.Minute)
 		require.Equal(t, list, a.exclusions())
 		consumers, err := node.Consumers(a.ctx)
-		require.True(t, err == nil && len(consumers) == 1, "%+v %v", consumers, err)
+		require.True(t, err == nil && len(consumers) == 2, "%+v %v", consumers, err)
 		for _, shard := range forked {
 			_, err := node.Reader("hoard").Log(a.ctx, shard, heads[shard], 1, 0)
 			require.ErrorIs(t, err, query.ErrLogGone)
@@ -137,10 +139,15 @@ func TestRecoveryChild(t *testing.T) {
 		if err := consumer.stop(); kind == twoNodes {
 			require.NoError(t, err)
 		} else if err != nil {
-			require.ErrorIs(t, err, changelog.ErrRewound)
+			require.ErrorIs(t, err, changelog.ErrRestored)
 		}
 		for i := excluded; i < a.world.NumRepos() && consumer.stop() == nil; i++ {
 			require.Equal(t, want[a.did(i)[0]], consumer.revs[a.did(i)[0]])
+		}
+		require.NoError(t, keeper.stop())
+		require.Subset(t, forked, keeper.replaced)
+		for i := excluded; i < a.world.NumRepos(); i++ {
+			require.Equal(t, want[a.did(i)[0]], keeper.revs[a.did(i)[0]])
 		}
 		a.awaitBalance()
 		progress, err := node.Progress(a.ctx)
@@ -215,15 +222,16 @@ func (a *archived) watch(excluded int, forked []int) (stop func()) {
 
 // revisions is a consumer that stays connected.
 type revisions struct {
-	revs map[string]atp.Rev
-	stop func() error // returns what has ended it before
+	revs     map[string]atp.Rev
+	replaced []int        // the shards of the replacements that it was sent
+	stop     func() error // returns what has ended it before
 }
 
-func (a *archived) follow() *revisions {
+func (a *archived) follow(replace bool) *revisions {
 	ctx, cancel := context.WithCancel(a.ctx)
 	ended, service := make(chan error, 1), feed.NewService(a.nodes[0])
-	r := &revisions{map[string]atp.Rev{}, sync.OnceValue(func() error { cancel(); return <-ended })}
-	options := feed.Options{Name: "revisions", Spec: feed.Spec{Detail: changelog.Full}}
+	r := &revisions{map[string]atp.Rev{}, nil, sync.OnceValue(func() error { cancel(); return <-ended })}
+	options := feed.Options{Name: pick(replace, "keeper", "revisions"), Replace: replace, Sole: true, Spec: feed.Spec{Detail: changelog.Full}}
 	read := func() error {
 		sub, err := service.Open(ctx, options)
 		if err != nil {
@@ -239,7 +247,9 @@ func (a *archived) follow() *revisions {
 			for _, item := range chunk.Value {
 				part, err := changelog.DecodePart(item.Data)
 				assert.True(a.t, err == nil && (part.Since == 0 || part.Since == r.revs[part.DID]), "a change does not follow the last")
-				r.revs[part.DID] = part.Rev
+				if r.revs[part.DID] = part.Rev; part.Kind == changelog.Replace {
+					r.replaced = append(r.replaced, chunk.Shard)
+				}
 			}
 			if cursor := reader.Cursor(); cursor != nil {
 				options.From = slices.Clone(cursor)
@@ -250,8 +260,15 @@ func (a *archived) follow() *revisions {
 	}
 	go func() {
 		err := read()
-		for errors.Is(err, changelog.ErrAckDoubted) {
-			err = read()
+		for ; ; err = read() {
+			if lost, ok := errors.AsType[*feed.LostError](err); ok && replace {
+				maps.DeleteFunc(r.revs, func(did string, _ atp.Rev) bool { return client.Lost{Shards: lost.Shards, Of: lost.Of}.Has(did) })
+				for _, shard := range lost.Shards {
+					options.From[shard] = changelog.Empty
+				}
+			} else if !errors.Is(err, changelog.ErrForked) {
+				break
+			}
 		}
 		ended <- pick(ctx.Err() == nil, err, nil)
 	}()

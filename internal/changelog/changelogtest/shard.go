@@ -99,7 +99,9 @@ func (s *Shard) Read(req changelog.Request) (page changelog.Page, err error) {
 		}
 	})
 	if err == nil && len(page.Marks) > 0 {
-		s.Update(func(u changelog.Update, cs *changelog.Consumers) { _, err = cs.Mark(u, req.Consumer, page.Marks) })
+		s.Update(func(u changelog.Update, cs *changelog.Consumers) {
+			page.Next.Seen, err = cs.Mark(u, req.Consumer, page.Marks)
+		})
 	}
 	return page, err
 }

@@ -1,0 +1,54 @@
+package changelog
+
+import (
+	"math"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Up to format 3 a cluster's whole life was one timeline, whose name is the cluster's mark.
+
+// upgradeTimelines turns what such a log knows of its last restore into a fork.
+func (cs *Consumers) upgradeTimelines(u Update) {
+	log := &u.Header.Changes
+	if old := log.Format3Log; old.Backup != 0 {
+		f := store.Fork{Timeline: old.Former, Named: log.NamedAtLoss}
+		if log.Start < old.Backup { // It was no salvage without a log.
+			f.Head = old.Backup
+		}
+		cs.putFork(u, f)
+		log.Format3Log, log.LostAt = store.Format3Log{}, max(log.LostAt, old.Backup)
+	}
+	for _, c := range cs.byName {
+		if c.Restored || uint64(c.Rewound) != log.Era {
+			c.Loss = store.CertainLoss
+		} else if c.AckInDoubt {
+			c.Loss = store.PossibleLoss
+		}
+		c.Format3Consumer = store.Format3Consumer{}
+	}
+}
+
+// judgeOwnOld is for a position without a timeline: no place at all, or one that this cluster gave out in an
+// earlier format. A log of format 1 no longer changes, so nothing of it can be lost.
+func (cs *Consumers) judgeOwnOld(log store.ChangeLog, p Position) (standing, error) {
+	if p.Log == 0 {
+		return kept, nil
+	} else if f, err := cs.fork(cs.era.Cluster); err != nil || f.Timeline == 0 && log.LostAt == 0 {
+		return kept, err
+	}
+	p.Timeline = cs.era.Cluster
+	return cs.judge(log, p)
+}
+
+// isOfFormat1 is true of a position that only its own cluster can go on from, since each restore shifted them.
+func (p Position) isOfFormat1() bool { return p.Own != 0 && p.Named == 0 }
+
+// everyone is the consumer of the notice in which each leader of format 3 gave the head that it found.
+const everyone = math.MaxUint32
+
+// inGap reports whether the reader stands before such a notice, and past that head: in writes that trust-disk gave up.
+// One that began "now" has its first position from another shard.
+func (r *reader) inGap(e *Entry) bool {
+	return e.form == formNotice && e.consumer == everyone && r.Consumer.ID != 0 && r.Next.Log > e.found && r.Next.Log != r.Consumer.Began
+}
