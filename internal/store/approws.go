@@ -13,7 +13,7 @@ type AppRows struct {
 	view    View
 	list    layerList
 	it      *pebble.Iterator // all layers share it
-	block   blockReader
+	page    pageReader
 	cursors []*[]layerCursor // to give back
 	met     *roaring.Bitmap  // if set, it collects the repos in layers that have no summary
 	err     error            // the first; nothing read is of use after one
@@ -109,12 +109,11 @@ func (r *AppRows) find(l *Layer, keys [][]byte, fn func(i int, found row)) {
 				r.fail(it.Error())
 				return
 			}
-			r.block.reset(r.value())
+			r.page.reset(r.value())
 		}
-		for bytes.Compare(r.block.key, k) < 0 && r.block.next() {
-		}
-		if r.fail(r.block.err()); bytes.Equal(r.block.key, k) {
-			fn(i, r.block.row)
+		r.page.seek(k)
+		if r.fail(r.page.err()); bytes.Equal(r.page.key, k) {
+			fn(i, r.page.row)
 		}
 	}
 }

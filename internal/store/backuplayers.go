@@ -112,8 +112,8 @@ func (b *Backup) writeLayers(out *backupWriter, tag byte) {
 type purgeFilter struct {
 	purged   *roaring.Bitmap
 	previous []byte // label
-	in       blockReader
-	out      blockWriter
+	in       pageReader
+	out      pageWriter
 }
 
 func (f *purgeFilter) drops(k []byte) bool {

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 )
@@ -21,13 +22,28 @@ const (
 	longShared = 1<<5 - 1
 )
 
-// These close a block. A merged layer's are small, so that finding a row is quick. A stage's go to blob files,
-// which no compaction copies in the seconds until it is merged.
-const (
-	mergedBlockBytes = 920
-	stageBlockBytes  = 1024
-)
+// shortBytes covers the rest of most names.
+const shortBytes = 32
 
+type short = [shortBytes]byte
+
+// copyShort goes by halves, since the compiler would call memmove for the whole.
+func copyShort(to, from *short) {
+	*(*[16]byte)(to[:]) = *(*[16]byte)(from[:])
+	*(*[16]byte)(to[16:]) = *(*[16]byte)(from[16:])
+}
+
+// appendShort is append. Where both have the room it copies a fixed length, which takes no call and
+// no branch on the length. So what follows dst is lost, and nobody may be writing what follows b.
+func appendShort(dst, b []byte) []byte {
+	if n := len(dst); len(b) <= shortBytes && cap(b) >= shortBytes && cap(dst)-n >= shortBytes {
+		copyShort((*short)(dst[n:n+shortBytes]), (*short)(b[:shortBytes]))
+		return dst[:n+len(b)]
+	}
+	return append(dst, b...)
+}
+
+// blockWriter appends a block to out.
 type blockWriter struct {
 	out   []byte
 	last  []byte // key
@@ -37,8 +53,6 @@ type blockWriter struct {
 	// deleted describes the last row too.
 	deleted bool
 }
-
-func (w *blockWriter) reset() { *w = blockWriter{out: w.out[:0], last: w.last[:0]} }
 
 func (w *blockWriter) add(r *row, isIndex bool) {
 	name, repo := r.key, w.repo
@@ -56,14 +70,14 @@ func (w *blockWriter) add(r *row, isIndex bool) {
 	} else {
 		out = binary.AppendUvarint(out, uint64(len(name)-shared))
 	}
-	out = append(out, name[shared:]...)
+	out = appendShort(out, name[shared:])
 	if repo == w.repo {
 		head |= sameRepo
 	} else {
 		out = binary.AppendUvarint(out, uint64(repo))
 	}
 	switch {
-	case r.deleted == w.deleted && string(r.value) == string(w.value):
+	case r.deleted == w.deleted && (len(r.value)+len(w.value) == 0 || string(r.value) == string(w.value)):
 		head |= sameValue
 	case r.deleted:
 		out, w.value = append(out, 0), nil
@@ -72,57 +86,94 @@ func (w *blockWriter) add(r *row, isIndex bool) {
 		w.value = out[len(out)-len(r.value):]
 	}
 	out[at] = head
-	w.out, w.last, w.name, w.repo, w.deleted = out, append(w.last[:shared], r.key[shared:]...), len(name), repo, r.deleted
+	w.out, w.last, w.name, w.repo, w.deleted = out, appendShort(w.last[:shared], r.key[shared:]), len(name), repo, r.deleted
 }
 
 // blockReader steps through a block. The key is valid until the next step, and the value as long as the block.
+// Eight zeros follow the key, within its capacity.
 type blockReader struct {
 	row
-	rest codec
-	name int
-	repo uint32
+	kind   byte
+	shared int // with the key before, at least
+
+	block  []byte
+	at     int
+	name   int
+	kindAt int
+	repo   uint32
+	failed bool
 }
 
 func (r *blockReader) reset(block []byte) {
-	*r = blockReader{row: row{key: r.key[:0], value: []byte{}}, rest: codec{in: block}}
+	*r = blockReader{row: row{key: r.key[:0], value: []byte{}}, block: block}
+}
+
+// number reads a varint of up to 32 bits.
+func (r *blockReader) number() uint32 {
+	n, size := binary.Uvarint(r.block[r.at:])
+	if size <= 0 {
+		r.failed = true
+		return 0
+	}
+	r.at += size
+	return uint32(n)
+}
+
+func (r *blockReader) take(n int) []byte {
+	if uint(n) > uint(len(r.block)-r.at) {
+		r.failed = true
+		return nil
+	}
+	r.at += n
+	return r.block[r.at-n : r.at]
 }
 
 func (r *blockReader) next() bool {
-	c := &r.rest
-	if len(c.in) == 0 {
+	if r.at >= len(r.block) || r.failed {
 		return false
 	}
-	head := c.in[0]
-	c.in = c.in[1:]
-	shared := uint64(head & longShared)
+	head := r.block[r.at]
+	r.at++
+	shared := int(head & longShared)
 	if shared == longShared {
-		shared = c.readUint()
+		shared = int(r.number())
 	}
-	length := uint64(r.name) - shared
-	if head&sameLength == 0 {
-		length = c.readUint()
+	length := r.name - shared
+	if r.failed = r.failed || uint(shared) > uint(r.name); head&sameLength == 0 {
+		length = int(r.number())
 	}
-	if shared > uint64(r.name) {
-		c.failed = true
-		return false
-	}
-	r.key = append(r.key[:shared], c.read(length)...)
-	r.name = len(r.key)
+	rest := r.take(length)
 	if head&sameRepo == 0 {
-		r.repo = uint32(c.readUint())
-	}
-	if appKind(r.key) == kindIndex {
-		r.key = binary.BigEndian.AppendUint32(append(r.key, 0, 1), r.repo)
+		r.repo = r.number()
 	}
 	if head&sameValue == 0 {
-		n := c.readUint()
-		r.value, r.deleted = c.read(max(n, 1)-1), n == 0
+		n := int(r.number())
+		r.value, r.deleted = r.take(max(n, 1)-1), n == 0
 	}
-	return !c.failed
+	if r.failed {
+		return false
+	}
+	if cap(r.key) < shared+length+shortBytes {
+		r.key = slices.Grow(r.key, length+usualKeyBytes)
+	}
+	k := appendShort(r.key[:shared], rest)
+	if r.name, r.shared = len(k), shared; shared <= r.kindAt {
+		_, fromKind := splitApp(k)
+		r.kind, r.kindAt = appKind(k), len(k)-len(fromKind)
+	}
+	end, suffix := len(k), uint64(0)
+	if r.kind == kindIndex {
+		end, suffix = end+indexSuffix, 1<<48|uint64(r.repo)<<16
+	}
+	after := k[len(k) : len(k)+shortBytes]
+	binary.BigEndian.PutUint64(after, suffix)
+	binary.BigEndian.PutUint64(after[8:], 0)
+	r.key = r.key[:end]
+	return true
 }
 
 func (r *blockReader) err() error {
-	if r.rest.failed {
+	if r.failed {
 		return fmt.Errorf("%w: a block of app rows", ErrCorrupt)
 	}
 	return nil

@@ -36,13 +36,24 @@ type Draft struct {
 	repo  uint32
 	ahead Ahead
 
-	arena   key
-	rows    []draftRow
-	spare   []draftRow     // for sorting
+	draftSpace
+	small   *draftSpace    // its own, while it has borrowed a large one
+	warmed  byte           // keeps the compiler from dropping inOrder's loads
 	private map[string]int // the latest of rows for each private key
 	stages  []Layer
 	err     error
 }
+
+type draftSpace struct {
+	arena key
+	rows  []draftRow
+	spare []draftRow // for sorting
+}
+
+// A draft that outgrows smallDraftBytes borrows a large space. In one pool, commits would come to hold them all.
+const smallDraftBytes = 64 << 10
+
+var largeSpaces = sync.Pool{New: func() any { return new(draftSpace) }}
 
 // draftRow points into the arena, where a value follows its key.
 type draftRow struct {
@@ -62,9 +73,30 @@ func NewDraft(s Shard, repo uint32, ahead Ahead) *Draft {
 
 // Close releases the draft.
 func (d *Draft) Close() {
-	if cap(d.arena) <= 6<<20 {
-		*d = Draft{arena: d.arena[:0], rows: d.rows[:0], spare: d.spare}
-		drafts.Put(d)
+	if d.arena, d.rows = d.arena[:0], d.rows[:0]; d.small != nil {
+		d.moveTo(d.small)
+		largeSpaces.Put(d.small)
+	}
+	*d = Draft{draftSpace: d.draftSpace}
+	drafts.Put(d)
+}
+
+// moveTo swaps the draft's space for another, and takes its rows along.
+func (d *Draft) moveTo(s *draftSpace) {
+	d.draftSpace, *s = draftSpace{append(s.arena[:0], d.arena...), append(s.rows[:0], d.rows...), s.spare}, d.draftSpace
+}
+
+// grow doubles what is nearly full, where append would add a quarter.
+func (d *Draft) grow() {
+	if d.small == nil {
+		d.small = largeSpaces.Get().(*draftSpace)
+		d.moveTo(d.small)
+	}
+	if len(d.rows) == cap(d.rows) {
+		d.rows = append(make([]draftRow, 0, 2*len(d.rows)), d.rows...)
+	}
+	if cap(d.arena)-len(d.arena) < smallDraftBytes/4 {
+		d.arena = append(make(key, 0, min(2*len(d.arena), draftBytes+smallDraftBytes)), d.arena...)
 	}
 }
 
@@ -148,36 +180,38 @@ func (d *Draft) add(at int, kind pebble.InternalKeyKind, value []byte) {
 	d.rows = append(d.rows, draftRow{leadOf(d.arena[at:]), uint32(at), uint32(len(d.arena) - at), uint32(len(value)), kind})
 	if d.arena = append(d.arena, value...); len(d.arena) >= draftBytes {
 		d.stage()
+	} else if len(d.arena) > smallDraftBytes {
+		d.grow()
 	}
 }
 
 // take empties the arena into fn, in key order.
-func (d *Draft) take(fn func(*row) error) error {
-	defer func() { d.arena, d.rows, d.private = d.arena[:0], d.rows[:0], nil }()
-	d.spare = slices.Grow(d.spare, len(d.rows))
-	d.sort(d.rows, d.spare[:len(d.rows)])
-	var total int64
+func (d *Draft) take(fn func(*row) error) (err error) {
 	var out row
 	buf := make([]byte, 0, binary.MaxVarintLen64)
-	for i, r := range d.rows {
-		out = row{d.keyOf(r), d.valueOf(r), r.kind == pebble.InternalKeyKindDelete}
-		if r.kind == pebble.InternalKeyKindMerge {
-			total += int64(binary.LittleEndian.Uint64(out.value))
-		}
-		if i+1 < len(d.rows) && r.lead == d.rows[i+1].lead && bytes.Equal(out.key, d.keyOf(d.rows[i+1])) {
-			continue
-		}
-		if r.kind == pebble.InternalKeyKindMerge {
-			if total == 0 {
+	d.spare = slices.Grow(d.spare, cap(d.rows))
+	d.inOrder(d.rows, d.spare[:len(d.rows)], func(rows []draftRow) {
+		var total int64
+		for i := 0; i < len(rows) && err == nil; i++ {
+			r := rows[i]
+			out = row{d.keyOf(r), d.valueOf(r), r.kind == pebble.InternalKeyKindDelete}
+			if r.kind == pebble.InternalKeyKindMerge {
+				total += int64(binary.LittleEndian.Uint64(out.value))
+			}
+			if i+1 < len(rows) && r.lead == rows[i+1].lead && bytes.Equal(out.key, d.keyOf(rows[i+1])) {
 				continue
 			}
-			out.value, total = binary.AppendVarint(buf, total), 0
+			if r.kind == pebble.InternalKeyKindMerge {
+				if total == 0 {
+					continue
+				}
+				out.value, total = binary.AppendVarint(buf, total), 0
+			}
+			err = fn(&out)
 		}
-		if err := fn(&out); err != nil {
-			return err
-		}
-	}
-	return nil
+	})
+	d.arena, d.rows, d.private = d.arena[:0], d.rows[:0], nil
+	return err
 }
 
 // stage empties the arena into a new stage.

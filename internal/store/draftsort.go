@@ -7,8 +7,25 @@ import (
 	"slices"
 )
 
-// sort orders rows by key, and those of one key as they were written. It is a radix sort on their leads, which
-// takes a third of the time of comparing. spare is at least as long as rows.
+// warmRows is how many rows' keys and values are sure to stay in a core's cache.
+const warmRows = 2048
+
+// inOrder passes on rows by key, and those of one key as they were written, a few at a time. spare is at least as long.
+func (d *Draft) inOrder(rows, spare []draftRow, fn func([]draftRow)) {
+	if len(rows) > warmRows && split(rows, spare, func(part []draftRow) { d.inOrder(part, spare, fn) }) {
+		return
+	}
+	// The rows lie all over the arena. No load here depends on the one before, so the waits for memory overlap.
+	arena, warmed := d.arena, byte(0)
+	for i := range rows {
+		warmed += arena[rows[i].at] + arena[rows[i].at+rows[i].keyLen+rows[i].valueLen-1]
+	}
+	d.warmed = warmed
+	d.sort(rows, spare)
+	fn(rows)
+}
+
+// sort is a radix sort on the rows' leads, which takes a third of the time of comparing.
 func (d *Draft) sort(rows, spare []draftRow) {
 	if len(rows) <= 24 {
 		for i := 1; i < len(rows); i++ {
@@ -18,8 +35,13 @@ func (d *Draft) sort(rows, spare []draftRow) {
 			}
 			rows[at] = r
 		}
-		return
+	} else if !split(rows, spare, func(part []draftRow) { d.sort(part, spare) }) {
+		slices.SortFunc(rows, func(a, b draftRow) int { return d.compare(&a, &b) })
 	}
+}
+
+// split orders rows by the first eight bits in which their leads differ, and passes on each part. It reports false if all are alike.
+func split(rows, spare []draftRow, fn func([]draftRow)) bool {
 	var differ [2]uint64
 	for i := range rows {
 		differ[0] |= rows[i].lead[0] ^ rows[0].lead[0]
@@ -30,8 +52,7 @@ func (d *Draft) sort(rows, spare []draftRow) {
 		word = 1
 	}
 	if differ[word] == 0 {
-		slices.SortFunc(rows, func(a, b draftRow) int { return d.compare(&a, &b) })
-		return
+		return false
 	}
 	shift := max(bits.Len64(differ[word])-8, 0)
 	var ends [256]uint32
@@ -50,11 +71,12 @@ func (d *Draft) sort(rows, spare []draftRow) {
 	copy(rows, spare)
 	start = 0
 	for _, end := range ends {
-		if end-start > 1 {
-			d.sort(rows[start:end], spare)
+		if end > start {
+			fn(rows[start:end])
 		}
 		start = end
 	}
+	return true
 }
 
 func (d *Draft) compare(a, b *draftRow) int {

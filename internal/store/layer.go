@@ -72,7 +72,7 @@ func (l layerID) prefix(dst key, s Shard) key {
 
 // What follows the prefix of a layer in blocks.
 const (
-	partBlock   = 'b' // last key -> block
+	partBlock   = 'b' // last key -> page
 	partSummary = 's'
 )
 

@@ -18,12 +18,13 @@ type layerCursor struct {
 	rows   []row
 	older  []row    // the rows before those
 	at     int      // the current one of rows
-	read   int64    // rows so far
 	blocks [][]byte // fetched, and not decoded yet
 	wanted span
 
+	spareBlocks [][]byte
+
 	// Each has two that take turns, so that a row stays valid for one step more.
-	fetched, keys [2][]byte
+	fetched, keys, encoded [2][]byte
 }
 
 const leastAhead, mostAhead = 256, 256 << 10
@@ -43,7 +44,7 @@ func (r *AppRows) newCursors(layers []Layer) []layerCursor {
 
 // reset keeps only the buffers.
 func (c *layerCursor) reset(l Layer) {
-	*c = layerCursor{layer: l, rows: c.rows[:0], older: c.older[:0], fetched: c.fetched, keys: c.keys}
+	*c = layerCursor{layer: l, rows: c.rows[:0], older: c.older[:0], fetched: c.fetched, keys: c.keys, spareBlocks: c.spareBlocks}
 }
 
 // turn empties the older of two buffers, and puts it first.
@@ -75,7 +76,6 @@ func (c *layerCursor) next(r *AppRows) bool {
 			c.decode(r)
 		}
 	}
-	c.read++
 	return true
 }
 
@@ -148,7 +148,7 @@ func (c *layerCursor) fetchRows(r *AppRows) {
 	})
 }
 
-// fetchBlocks relies on a block's label, which is its last key.
+// fetchBlocks relies on a page's label, which is its last key.
 func (c *layerCursor) fetchBlocks(r *AppRows) {
 	prefix := c.layer.prefix(nil, r.view.Shard).tag(partBlock).clip()
 	it := r.between(append(prefix, c.span.lo...), prefix.end())
@@ -161,15 +161,32 @@ func (c *layerCursor) fetchBlocks(r *AppRows) {
 	default:
 		ok = it.SeekLT(append(prefix, c.span.hi...))
 	}
-	c.begun = true
-	c.fetch(r, len(prefix), ok, func(label, block []byte) bool {
-		c.blocks = append(c.blocks, block)
-		return c.span.reverse || c.span.hi == nil || bytes.Compare(label, c.span.hi) < 0
+	c.begun, c.blocks = true, c.spareBlocks[:0]
+	c.fetch(r, len(prefix), ok, func(label, page []byte) bool {
+		passedLo := c.addBlocks(&r.page, page)
+		if c.span.reverse {
+			return !passedLo
+		}
+		return c.span.hi == nil || bytes.Compare(label, c.span.hi) < 0
 	})
+	c.spareBlocks = c.blocks
+}
+
+// addBlocks takes those of a page that may have wanted rows, and reports whether others come before them.
+func (c *layerCursor) addBlocks(r *pageReader, page []byte) (passedLo bool) {
+	r.reset(page)
+	from, passedLo := len(c.blocks), c.wanted.lo != nil && r.skipBlocksBefore(c.wanted.lo)
+	for more := true; more; more = (c.wanted.hi == nil || bytes.Compare(r.nextBlockKey(), c.wanted.hi) < 0) && r.nextBlock() {
+		c.blocks = append(c.blocks, r.block)
+	}
+	if c.span.reverse {
+		slices.Reverse(c.blocks[from:])
+	}
+	return passedLo
 }
 
 func (c *layerCursor) decode(r *AppRows) {
-	block, keys, lo, hi := &r.block, turn(&c.keys), c.wanted.lo, c.wanted.hi
+	block, keys, lo, hi := &r.page.blockReader, turn(&c.keys), c.wanted.lo, c.wanted.hi
 	// Growing these by steps would be most of a short scan's work.
 	c.rows, *keys = slices.Grow(c.rows, 32), slices.Grow(*keys, 32*32)
 	for block.reset(c.blocks[0]); block.next(); {

@@ -31,7 +31,7 @@ var (
 const (
 	mergedTableBytes = 64 << 20
 	// A merge pauses after about a millisecond's rows.
-	pauseRows = 2048
+	pauseRows = 8192
 )
 
 var errInputsGone = errors.New("the layers of a merge have been replaced")
@@ -93,7 +93,7 @@ func (m *merge) write(ctx context.Context) error {
 	purged := roaring.New() // Their marks sort first.
 	app, exists := uint32(0), true
 	r.met = w.repos
-	rows := r.merged(m.inputs, span{}, mostAhead/8)
+	rows := r.mergeRows(m.inputs)
 	for n := 1; rows.next(); n++ {
 		if n%pauseRows == 0 {
 			r.release()
@@ -101,11 +101,12 @@ func (m *merge) write(ctx context.Context) error {
 				return err
 			}
 		}
-		if id := appOf(rows.key); id != app {
-			app, exists = id, slices.ContainsFunc(apps, func(a App) bool { return a.ID == id })
+		if (app >= 0x80 || rows.key[0] != byte(app)) && appOf(rows.key) != app {
+			app = appOf(rows.key)
+			exists = slices.ContainsFunc(apps, func(a App) bool { return a.ID == app })
 		}
 		keep := exists && (!rows.deleted || !m.bottom)
-		switch appKind(rows.key) {
+		switch rows.kind {
 		case kindPurged:
 			purged.Add(repoOf(rows.key))
 		case kindCounter:
@@ -114,15 +115,10 @@ func (m *merge) write(ctx context.Context) error {
 			keep = keep && (purged.IsEmpty() || !purged.Contains(repoOf(rows.key)))
 		}
 		if keep {
-			r.fail(w.add(rows.row))
+			r.fail(w.add(&rows.row))
 		}
 	}
-	for _, c := range rows.cursors {
-		if r.err == nil && c.layer.rows != 0 && c.read != c.layer.rows {
-			r.fail(fmt.Errorf("%w: a layer has %d of its %d rows", ErrCorrupt, c.read, c.layer.rows))
-		}
-	}
-	if r.err == nil {
+	if r.fail(rows.checkCounts()); r.err == nil {
 		r.fail(w.finish())
 	}
 	m.output = w.Layer

@@ -37,11 +37,13 @@ type layerWriter struct {
 	put   func(k, value []byte) error
 	repos *roaring.Bitmap // the caller adds to it
 
-	block  blockWriter
+	page   pageWriter
 	label  key
 	filter pebble.FilterWriter
 	keys   int
-	app    uint32 // of the last row
+	// start is that of the last key. As a rule it is the app and the kind.
+	start   [2]byte
+	isIndex bool
 }
 
 func newLayerWriter(s Shard, l Layer, put func(k, value []byte) error) *layerWriter {
@@ -49,28 +51,28 @@ func newLayerWriter(s Shard, l Layer, put func(k, value []byte) error) *layerWri
 }
 
 func (w *layerWriter) add(r *row) error {
-	app, rest := splitApp(r.key)
-	if rest[0] != kindIndex {
+	if len(r.key) < 2 || [2]byte(r.key) != w.start || r.key[0] >= 0x80 {
+		copy(w.start[:], r.key)
+		w.isIndex, w.apps = appKind(r.key) == kindIndex, w.apps|appBit(appOf(r.key))
+	}
+	if !w.isIndex {
 		if w.keys++; w.keys <= filteredKeys {
 			w.filter.AddKey(r.key)
 		}
 	}
 	w.rows++
-	if w.rows == 1 || app != w.app {
-		w.app, w.apps = app, w.apps|appBit(app)
-	}
-	if w.block.add(r, rest[0] == kindIndex); len(w.block.out) < mergedBlockBytes || w.tag == tagStage && len(w.block.out) < stageBlockBytes {
+	if w.page.add(r, w.isIndex); len(w.page.out) < pageBytes {
 		return nil
 	}
-	return w.closeBlock()
+	return w.closePage()
 }
 
-func (w *layerWriter) closeBlock() error {
-	if len(w.block.out) == 0 {
+func (w *layerWriter) closePage() error {
+	if len(w.page.out) == 0 {
 		return nil
 	}
-	defer w.block.reset()
-	return w.write(partBlock, w.block.last, w.block.out)
+	defer w.page.reset()
+	return w.write(partBlock, w.page.last, w.page.out)
 }
 
 func (w *layerWriter) write(part byte, rest, value []byte) error {
@@ -81,7 +83,7 @@ func (w *layerWriter) write(part byte, rest, value []byte) error {
 
 // finish writes nothing for a layer without rows.
 func (w *layerWriter) finish() error {
-	if err := w.closeBlock(); err != nil || w.rows == 0 {
+	if err := w.closePage(); err != nil || w.rows == 0 {
 		return err
 	}
 	var filter []byte
