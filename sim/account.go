@@ -131,7 +131,7 @@ func (n *Network) account(index int) *account {
 	}
 	a := &account{index: index, did: n.plcDID(index), base: n.world.Base(index), key: n.key(index, 0)}
 	a.standing = n.baseStanding(index)
-	a.setHead(n.baseHead(index, a.base.Tree()))
+	a.setHead(n.baseHead(index, a.base.BusyTree()))
 	n.accounts[index].CompareAndSwap(nil, a)
 	return n.accounts[index].Load()
 }

@@ -217,10 +217,12 @@ func describe(base repo.Base, ops []repo.Op) (out []Op) {
 	if len(ops) == 0 {
 		return nil
 	}
-	buf := make([]byte, 0, 512)
+	buf, base := make([]byte, 0, 512), base.WithKnown()
 	cid := func(key repo.Key, rev Rev) CID {
 		if rev == 0 {
 			return CID{}
+		} else if known, ok := base.KnownCID(key, rev); ok {
+			return known
 		}
 		buf = base.Record(buf, key, rev).Bytes
 		return wire.Sum(buf)

@@ -147,20 +147,26 @@ func (b Base) open(n *node) *node {
 
 // A builder makes the subtree over some positions of a base.
 type builder struct {
-	base   Base
-	from   int
-	layers []uint8 // of each position, starting at from
-	blocks *run    // if not nil, receives every block
-	buf    []byte
+	base    Base
+	from    int
+	layers  []uint8    // of each position, starting at from
+	blocks  *run       // if not nil, receives every block
+	learned []wire.CID // if not nil, receives every record's
+	buf     []byte
 }
 
 func (b Base) builder(lo, hi int, blocks *run) *builder {
-	layers := make([]uint8, hi-lo)
-	for i := range layers {
-		key, _ := b.At(lo + i)
-		layers[i] = uint8(key.layer())
+	maker := &builder{base: b, from: lo, blocks: blocks, buf: make([]byte, 0, 1024)}
+	if b.known != nil {
+		maker.layers = b.known.layers[lo:hi]
+		return maker
 	}
-	return &builder{base: b, from: lo, layers: layers, blocks: blocks, buf: make([]byte, 0, 1024)}
+	maker.layers = make([]uint8, hi-lo)
+	for i := range maker.layers {
+		key, _ := b.At(lo + i)
+		maker.layers[i] = uint8(key.layer())
+	}
+	return maker
 }
 
 func (b *builder) root() *node {
@@ -188,13 +194,13 @@ func (b *builder) build(lo, hi int, layer int32) *node {
 		b.attach(n, gap, lo+i)
 		gap = lo + i + 1
 		key, rev := b.base.At(lo + i)
-		b.buf = b.base.Record(b.buf, key, rev).Bytes
-		n.entries = append(n.entries, entry{key: key, rev: rev, cid: b.store(rev, true)})
+		n.entries = append(n.entries, entry{key: key, rev: rev, cid: b.record(lo+i, key, rev)})
 		n.rev = max(n.rev, rev)
 	}
 	b.attach(n, gap, hi)
 	b.buf = n.encode(b.buf[:0])
-	n.cid = b.store(n.rev, false)
+	n.cid = wire.Sum(b.buf)
+	b.store(n.rev, false, &n.cid)
 	return n
 }
 
@@ -211,10 +217,24 @@ func (b *builder) attach(n *node, lo, hi int) {
 	n.rev = max(n.rev, child.rev)
 }
 
-func (b *builder) store(rev wire.TID, record bool) wire.CID {
-	cid := wire.Sum(b.buf)
-	if b.blocks != nil {
-		b.blocks.add(rev, record, &cid, b.buf)
+func (b *builder) record(pos int, key Key, rev wire.TID) (cid wire.CID) {
+	known := b.base.known
+	if known == nil || b.blocks != nil {
+		b.buf = b.base.Record(b.buf, key, rev).Bytes
+	}
+	if known != nil {
+		cid = known.cids[pos]
+	} else {
+		cid = wire.Sum(b.buf)
+	}
+	if b.store(rev, true, &cid); b.learned != nil {
+		b.learned[pos] = cid
 	}
 	return cid
+}
+
+func (b *builder) store(rev wire.TID, record bool, cid *wire.CID) {
+	if b.blocks != nil {
+		b.blocks.add(rev, record, cid, b.buf)
+	}
 }

@@ -26,7 +26,8 @@ func (g *generator) words(b []byte, n int) []byte {
 		case percent < 60:
 			b = append(b, topics[topicRanks.draw(&g.rand)]...)
 		case percent < 92:
-			b = appendMadeUp(b, uint64(coreRanks.draw(&g.rand)))
+			word := &core[coreRanks.draw(&g.rand)]
+			b = append(b, word[1:1+word[0]]...)
 		default:
 			b = appendMadeUp(b, uint64(min(coreWords*math.Pow(g.rand.Float(), -1/(tailSlope-1)), 1<<40)))
 		}
@@ -68,6 +69,14 @@ var (
 	tagRanks    = newZipfLaw(len(topics), 2)
 	coreRanks   = newZipfLaw(coreWords, 350)
 )
+
+// core has the made-up words of the first slope, each after its length.
+var core = func() (words [coreWords][10]byte) {
+	for rank := range words {
+		words[rank][0] = byte(copy(words[rank][1:], appendMadeUp(nil, uint64(rank))))
+	}
+	return words
+}()
 
 // appendMadeUp appends the word with a rank. Rarer words are longer.
 func appendMadeUp(b []byte, rank uint64) []byte {

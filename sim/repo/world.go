@@ -127,6 +127,8 @@ type World struct {
 	PostBytes int
 	// RareFollows starts each repo with 1% follows, and more reposts in their place.
 	RareFollows bool
+
+	known knownBases
 }
 
 // Salts keep apart the generators that are seeded from the same numbers.
@@ -143,7 +145,7 @@ func (w *World) AppendDID(b []byte, i int) []byte {
 	binary.BigEndian.PutUint64(raw[:], r.Uint64())
 	binary.BigEndian.PutUint64(raw[7:], r.Uint64())
 	binary.BigEndian.PutUint32(raw[:], uint32(i)^didMask(raw))
-	return wire.Base32.AppendEncode(append(b, "did:plc:"...), raw[:])
+	return wire.AppendBase32(append(b, "did:plc:"...), raw[:])
 }
 
 func didMask(raw [15]byte) uint32 { return uint32(NewRand(binary.BigEndian.Uint64(raw[7:]))) }
@@ -167,6 +169,7 @@ type Base struct {
 	world *World
 	seed  uint64
 	len   int
+	known *known // or nil
 }
 
 // Base returns the start of repo i. A repo beyond Sizes starts empty.
@@ -196,6 +199,9 @@ func (b Base) first(c Collection) int {
 	return 1 + max(b.len-1, 0)*percent/100
 }
 
+// step is the time between a collection's records. There must be some.
+func (b Base) step(c Collection) int64 { return Span / int64(b.first(c+1)-b.first(c)) }
+
 // At returns the key of the record at a position, and the revision that wrote it.
 func (b Base) At(pos int) (Key, wire.TID) {
 	if pos == 0 {
@@ -205,7 +211,7 @@ func (b Base) At(pos int) (Key, wire.TID) {
 	for pos >= b.first(c+1) {
 		c++
 	}
-	step := Span / int64(b.first(c+1)-b.first(c))
+	step := b.step(c)
 	r := Rand(b.seed + uint64(pos)<<32)
 	tid := wire.NewTID(Epoch+int64(pos-b.first(c))*step+int64(r.Intn(int(step))), b.Clock())
 	return NewKey(c, tid), tid

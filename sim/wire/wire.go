@@ -61,6 +61,24 @@ func AppendBool(b []byte, v bool) []byte {
 // Base32 is the encoding of CIDs and did:plc identifiers.
 var Base32 = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
+// base32Pairs has the two characters for each ten bits.
+var base32Pairs = func() (pairs [1 << 10]uint16) {
+	for bits := range pairs {
+		pairs[bits] = binary.BigEndian.Uint16(Base32.AppendEncode(nil, []byte{byte(bits >> 2), byte(bits << 6)}))
+	}
+	return pairs
+}()
+
+// AppendBase32 is Base32.AppendEncode in half the time.
+func AppendBase32(b, raw []byte) []byte {
+	for ; len(raw) >= 5; raw = raw[5:] {
+		bits := uint64(binary.BigEndian.Uint32(raw))<<8 | uint64(raw[4])
+		pair := func(n int) uint64 { return uint64(base32Pairs[bits>>(10*n)%(1<<10)]) << (16 * n) }
+		b = binary.BigEndian.AppendUint64(b, pair(3)|pair(2)|pair(1)|pair(0))
+	}
+	return Base32.AppendEncode(b, raw)
+}
+
 // CID is the SHA-256 of a CBOR block. The zero CID stands for none.
 type CID [32]byte
 
@@ -84,7 +102,7 @@ func (c CID) Binary() (out [36]byte) {
 // Append appends the text form.
 func (c CID) Append(b []byte) []byte {
 	raw := c.Binary()
-	return Base32.AppendEncode(append(b, 'b'), raw[:])
+	return AppendBase32(append(b, 'b'), raw[:])
 }
 
 // String returns the text form, or "" for none.
