@@ -28,7 +28,7 @@ type Layer struct {
 	bytes int64
 	since actor.Time // of its oldest write
 	apps  uint64     // appBit of each app with rows in it; only purgeBit unless it is in blocks
-	last  uint64     // the number of the last published layer that is part of it
+	last  uint64     // it and those before it are the first so many that were published; 0 if they are not
 
 	// The rest is known of layers in blocks only.
 	rows    int64    // 0 if a backup has left some out

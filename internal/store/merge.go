@@ -40,10 +40,11 @@ var errInputsGone = errors.New("the layers of a merge have been replaced")
 // fall between theirs, so they go to its last level and are never compacted.
 type merge struct {
 	*Merger
-	shard  Shard
-	inputs []Layer
-	bottom bool // no layer is older
-	output Layer
+	shard Shard
+	// The passed layers, and then the output, take the place of the replaced ones. The others are the inputs.
+	replaced, passed, inputs []Layer
+	bottom                   bool // no layer is older
+	output                   Layer
 
 	writer *layerWriter
 	paths  []string
@@ -177,13 +178,13 @@ func (m *merge) install() error {
 		return err
 	}
 	at := slices.IndexFunc(list.closed, m.inputs[0].is)
-	if at < 0 || len(list.closed)-at < len(m.inputs) || !slices.EqualFunc(list.closed[at:][:len(m.inputs)], m.inputs, Layer.is) {
+	if at < 0 || len(list.closed)-at < len(m.replaced) || !slices.EqualFunc(list.closed[at:][:len(m.replaced)], m.replaced, Layer.is) {
 		return errInputsGone
 	}
 	if err := m.commit(strays); err != nil {
 		return err
 	}
-	var outputs []Layer
+	outputs := slices.Clip(m.passed)
 	if len(m.paths) > 0 {
 		beforeIngest.Hit()
 		if err := m.DB.Ingest(context.Background(), m.paths); err != nil {
@@ -193,7 +194,7 @@ func (m *merge) install() error {
 		beforeListing.Hit()
 	}
 	w := m.shard.NewWrites()
-	w.putOwnList(&list, slices.Replace(list.closed, at, at+len(m.inputs), outputs...))
+	w.putOwnList(&list, slices.Replace(list.closed, at, at+len(m.replaced), outputs...))
 	for _, l := range m.inputs {
 		w.deleteLayer(l.layerID)
 		summaries.forget(l.summary)

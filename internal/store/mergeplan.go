@@ -8,18 +8,26 @@ import (
 )
 
 // A merge is due when it makes a layer mergeGrowth times as large as its largest input, so each row is written
-// again once for each such factor of growth, and a shard has about two layers of each such size. Small layers
-// have filters, so they wait until they are mergeLayers or come to mergeBytes.
+// again once for each such factor of growth, and a shard has about two layers of each such size. Layers that
+// have filters cost reads little, so they wait for a wider merge:
+//
+//   - Those under smallBytes are gathered once they are gatherLayers, or come to gatherBytes.
+//   - The others wait until they are mergeLayers, or come to mergeBytes.
+//
+// Most stages are small, but most rows come in large ones. A gathering passes over those, and so spares them a merge.
 const (
-	mergeGrowth = 4.5
-	mergeLayers = 32
-	mergeBytes  = 8 << 20
+	mergeGrowth  = 4.5
+	smallBytes   = 512 << 10
+	gatherLayers = 20
+	gatherBytes  = 8 << 20
+	mergeLayers  = 40
+	mergeBytes   = 60 << 20
 	// A spare merge needs to grow its largest input only this much.
 	spareGrowth = 1.15
 	// mostInputs bounds the memory of one merge.
 	mostInputs = 96
 	// With crowdedLayers in a shard any merge is due, and with strainedLayers backfill must wait.
-	crowdedLayers  = 56
+	crowdedLayers  = 76
 	strainedLayers = 112
 	// It also waits at so many layers of over quickBytes, each of which every count must read.
 	strainedLargeLayers = 24
@@ -44,6 +52,7 @@ const leastMergeBytes = 512 << 10
 type plan struct {
 	inputs []Layer
 	bytes  int64
+	passed map[layerID]bool // any of these among the inputs are left as they are
 }
 
 func planOf(inputs []Layer) plan {
@@ -59,14 +68,15 @@ func (p plan) worth() float64 { return float64(len(p.inputs)-1) / float64(p.byte
 
 // planner chooses among one shard's layers.
 type planner struct {
-	layers  []Layer
-	busy    map[layerID]bool
-	apps    uint64           // appBit of each app that exists
-	hidden  map[layerID]bool // while pressed: layers with a dropped app's rows, which their bits may not show
-	now     actor.Time
-	shards  int
-	cuts    cuts
-	pressed bool // an erasure waits for the purges
+	layers   []Layer
+	busy     map[layerID]bool
+	apps     uint64           // appBit of each app that exists
+	hidden   map[layerID]bool // while pressed: layers with a dropped app's rows, which their bits may not show
+	passable map[layerID]bool // see passableStages
+	now      actor.Time
+	shards   int
+	cuts     cuts
+	pressed  bool // an erasure waits for the purges
 }
 
 // choose returns a plan of at most room bytes, or one without inputs.
@@ -87,15 +97,20 @@ func (p *planner) choose(u urgency, room int64) plan {
 		if idle == 0 {
 			idle = p.idle(rest)
 		}
+		if found := p.gathering(rest[:min(idle, mostInputs)], room); len(found.inputs) > len(widest.inputs) {
+			widest = found
+		}
 		var this plan
-		var largest int64
+		var largest, large int64
 		for i, l := range rest[:min(idle, mostInputs)] {
-			if this = (plan{rest[:i+1], this.bytes + l.bytes}); this.bytes > room {
+			if this = (plan{inputs: rest[:i+1], bytes: this.bytes + l.bytes}); this.bytes > room {
 				break
 			}
-			largest = max(largest, l.bytes)
+			if largest = max(largest, l.bytes); !l.small() {
+				large++
+			}
 			growth := float64(this.bytes) / float64(largest)
-			if growth >= mergeGrowth && (i+1 >= mergeLayers || this.bytes >= mergeBytes) && i >= len(widest.inputs) {
+			if growth >= mergeGrowth && (large >= mergeLayers || this.bytes >= mergeBytes) && i >= len(widest.inputs) {
 				widest = this
 			}
 			if i > 0 && (growth >= spareGrowth || this.bytes <= leastMergeBytes) && this.worth() > cheapest.worth() {
@@ -108,6 +123,41 @@ func (p *planner) choose(u urgency, room int64) plan {
 		return cheapest
 	}
 	return widest
+}
+
+func (l *Layer) small() bool { return l.bytes < smallBytes || l.tag == tagOpened }
+
+// gathering returns the widest merge of small layers that is due, and begins with the first of these.
+func (p *planner) gathering(layers []Layer, room int64) (widest plan) {
+	var count, bytes, largest int64
+	for i, l := range layers {
+		if i > 0 && p.passable[l.layerID] {
+			continue
+		} else if count, bytes, largest = count+1, bytes+l.bytes, max(largest, l.bytes); !l.small() || bytes > room {
+			break
+		}
+		if float64(bytes) >= mergeGrowth*float64(largest) && (count >= gatherLayers || bytes >= gatherBytes) {
+			widest = plan{layers[:i+1], bytes, p.passable}
+		}
+	}
+	return widest
+}
+
+// passableStages returns the large stages that may go below the small layers before them. Order matters only among one repo's rows.
+func (r *AppRows) passableStages() map[layerID]bool {
+	passable := map[layerID]bool{}
+	var small []*Layer // since the last layer that no gathering can pass
+	for i := range r.list.closed {
+		switch l := &r.list.closed[i]; {
+		case l.small():
+			small = append(small, l)
+		case l.repo != 0 && !slices.ContainsFunc(small, func(before *Layer) bool { return r.mayHold(before, l.repo) }):
+			passable[l.layerID] = true
+		default:
+			small = nil
+		}
+	}
+	return passable
 }
 
 func (p *planner) strained() bool {

@@ -100,7 +100,7 @@ type mergeResult struct {
 func (m *Merger) Run(ctx context.Context, shards int) {
 	m.shards = make([]*candidate, shards)
 	_ = m.FS.MkdirAll(m.Dir, 0o700) // Merges will report what is wrong with it.
-	m.running, m.retryAt, m.credit = map[*merge]*workerPool{}, map[Shard]time.Time{}, spareBytes
+	m.running, m.retryAt, m.credit = map[*merge]*workerPool{}, map[Shard]time.Time{}, spareBytes/8
 	cores := runtime.GOMAXPROCS(0)
 	workerPools := []*workerPool{
 		{due, quickBytes, max(1, cores*3/8)}, {due, math.MaxInt64, max(2, cores*3/8)},
@@ -200,6 +200,7 @@ func (c *candidate) read(v View) error {
 	if len(c.layers) == 0 {
 		return r.Close()
 	}
+	c.passable = r.passableStages()
 	apps, err := v.Apps() // An app in a layer was added before, so it is here unless it has been dropped.
 	c.apps = purgeBit
 	for _, a := range apps {
@@ -214,8 +215,8 @@ func (c *candidate) read(v View) error {
 func (m *Merger) busyIn(s Shard) map[layerID]bool {
 	busy := map[layerID]bool{}
 	for job := range m.running {
-		for i := 0; job.shard == s && i < len(job.inputs); i++ {
-			busy[job.inputs[i].layerID] = true
+		for i := 0; job.shard == s && i < len(job.replaced); i++ {
+			busy[job.replaced[i].layerID] = true
 		}
 	}
 	return busy
@@ -296,11 +297,17 @@ func (m *Merger) newMerge(c *candidate, p plan) *merge {
 		}
 	}
 	m.lastID++
-	job := &merge{Merger: m, shard: c.shard, inputs: p.inputs, bottom: p.inputs[0].is(c.layers[0])}
+	job := &merge{Merger: m, shard: c.shard, replaced: p.inputs}
 	job.output = Layer{layerID: layerID{tagMerged, m.lastID}, since: p.inputs[0].since, last: p.inputs[len(p.inputs)-1].last}
 	for _, l := range p.inputs {
-		c.busy[l.layerID], job.output.since = true, min(job.output.since, l.since)
+		if c.busy[l.layerID] = true; p.passed[l.layerID] {
+			l.last = 0
+			job.passed = append(job.passed, l)
+		} else {
+			job.inputs, job.output.since = append(job.inputs, l), min(job.output.since, l.since)
+		}
 	}
+	job.bottom = p.inputs[0].is(c.layers[0]) && job.passed == nil
 	return job
 }
 

@@ -45,7 +45,7 @@ const (
 	usualKeyBytes  = 2 * shortBytes
 	cacheLineBytes = 64
 	// mergeAhead is how much of an input is fetched at once.
-	mergeAhead = 32 << 10
+	mergeAhead = 64 << 10
 )
 
 type mergeInput struct {

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Names that differ only in zeros at their end, or past the coded columns, have equal codes.
+func TestAMergeReadsWhatAScanDoes(t *testing.T) {
+	eachSeed(t, 3, func(t *testing.T, d *disk) {
+		m := newAppModel(d).lead()
+		for i := range 1 + d.rng.IntN(mostInputs/2) {
+			repo := 1 + d.rng.Uint32N(3)<<(8*d.rng.IntN(4))
+			c := m.begin(repo)
+			for range 100 {
+				s := Space{testApps[d.rng.IntN(2)], repo}
+				name := slices.Concat(m.text(1, "", "", "", strings.Repeat("long", codedColumns*columnBytes/4)), m.text(4, "\x00", "\x00\x00\x00\x00\x00", "\x01", "abcde"))
+				c.Add(s, name, d.rng.Int64N(200))
+				c.Index(s, name, m.text(1, "v", "w"))
+				c.Put(s, name, m.text(1, "v", "w"))
+			}
+			if i%4 != 3 {
+				c.stage()
+			}
+			c.publish()
+		}
+		m.settle()
+		m.lead()
+		r, err := m.OpenAppRows()
+		require.NoError(t, err)
+		want, got := r.merged(r.list.closed, span{}, leastAhead), r.mergeRows(r.list.closed)
+		for want.next() {
+			require.True(t, got.next())
+			require.Equal(t, want.key, got.key)
+			require.Equal(t, want.copy(), got.copy())
+		}
+		require.False(t, got.next())
+		require.NoError(t, got.checkCounts())
+		require.NoError(t, r.Close())
+	})
+}
+
+func TestADamagedPageCausesNoPanic(t *testing.T) {
+	var w pageWriter
+	rows := 0
+	for ; len(w.out) < 2*blockBytes; rows++ {
+		w.add(&row{key: Space{1, uint32(rows % 3)}.index(nil, key{}.u64(uint64(rows)<<20)), value: make([]byte, rows%4)}, true)
+	}
+	var r pageReader
+	count := func(page []byte) (n int) {
+		for r.reset(page); r.next(); {
+			n++
+		}
+		return n
+	}
+	require.Equal(t, rows, count(w.out))
+	require.NoError(t, r.err())
+	require.Less(t, count(w.out[:blockBytes/2]), rows)
+	require.ErrorIs(t, r.err(), ErrCorrupt)
+	for at := range w.out {
+		page := slices.Clone(w.out)
+		page[at] ^= 0xff
+		require.LessOrEqual(t, count(page), len(page))
+		r.reset(page)
+		r.seek(w.last)
+	}
+}
