@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// draftBytes is how much of a draft is sorted at once. A larger change has several stages.
-	draftBytes = 8 << 20
+	// So much of a draft is sorted at once. A larger change has several stages.
+	draftBytes, draftRows = 8 << 20, 1 << 18
 	// A draft within these limits may go into the open layer. Applying it holds up
 	// the store's other writers for a few milliseconds.
 	directRows, directBytes = 8192, 1 << 20
@@ -75,6 +75,7 @@ func NewDraft(s Shard, repo uint32, ahead Ahead) *Draft {
 func (d *Draft) Close() {
 	if d.arena, d.rows = d.arena[:0], d.rows[:0]; d.small != nil {
 		d.moveTo(d.small)
+		largeSpaces.Put((*draftSpace)(nil)) // A pool keeps the first thing from each core for that core alone.
 		largeSpaces.Put(d.small)
 	}
 	*d = Draft{draftSpace: d.draftSpace}
@@ -86,17 +87,19 @@ func (d *Draft) moveTo(s *draftSpace) {
 	d.draftSpace, *s = draftSpace{append(s.arena[:0], d.arena...), append(s.rows[:0], d.rows...), s.spare}, d.draftSpace
 }
 
-// grow doubles what is nearly full, where append would add a quarter.
+// grow quadruples what is nearly full, where append would add a quarter.
 func (d *Draft) grow() {
 	if d.small == nil {
-		d.small = largeSpaces.Get().(*draftSpace)
+		for d.small == nil {
+			d.small = largeSpaces.Get().(*draftSpace)
+		}
 		d.moveTo(d.small)
 	}
 	if len(d.rows) == cap(d.rows) {
-		d.rows = append(make([]draftRow, 0, 2*len(d.rows)), d.rows...)
+		d.rows = append(make([]draftRow, 0, min(4*len(d.rows), draftRows)), d.rows...)
 	}
 	if cap(d.arena)-len(d.arena) < smallDraftBytes/4 {
-		d.arena = append(make(key, 0, min(2*len(d.arena), draftBytes+smallDraftBytes)), d.arena...)
+		d.arena = append(make(key, 0, min(4*len(d.arena), draftBytes+smallDraftBytes)), d.arena...)
 	}
 }
 
@@ -178,7 +181,7 @@ func (d *Draft) valueOf(r draftRow) []byte { return d.arena[r.at+r.keyLen:][:r.v
 
 func (d *Draft) add(at int, kind pebble.InternalKeyKind, value []byte) {
 	d.rows = append(d.rows, draftRow{leadOf(d.arena[at:]), uint32(at), uint32(len(d.arena) - at), uint32(len(value)), kind})
-	if d.arena = append(d.arena, value...); len(d.arena) >= draftBytes {
+	if d.arena = append(d.arena, value...); len(d.arena) >= draftBytes || len(d.rows) == draftRows {
 		d.stage()
 	} else if len(d.arena) > smallDraftBytes {
 		d.grow()

@@ -75,6 +75,9 @@ func (w *walk) forget() {
 func (w *walk) entries(root atp.CID, fn func(atp.Entry) error) error {
 	if root == w.keptRoot && !root.IsZero() {
 		for i := range w.kept {
+			if i%spool.Batch == 0 {
+				w.x.blocks.WarmRecords(w.kept[i:min(i+spool.Batch, len(w.kept))])
+			}
 			if err := fn(w.kept[i]); err != nil {
 				return err
 			}

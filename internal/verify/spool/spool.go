@@ -162,14 +162,24 @@ func (s *Set) Warm(cids []atp.CID) {
 			slots[i] = *s.index.at(at)
 		}
 	}
-	const lineBytes, typicalBytes = 64, 320
 	for _, found := range slots[:len(cids)] {
 		if address := found.address(); found != 0 && address < s.fileStart() {
-			block := s.chunks[address/chunkBytes][address%chunkBytes:]
-			for i := 0; i < min(len(block), typicalBytes); i += lineBytes {
-				s.warmed += block[i]
-			}
+			s.warm(s.chunks[address/chunkBytes][address%chunkBytes:])
 		}
+	}
+}
+
+// WarmRecords is Warm for records that have been found before.
+func (s *Set) WarmRecords(entries []atp.Entry) {
+	for i := range entries {
+		s.warm(entries[i].Record)
+	}
+}
+
+func (s *Set) warm(block []byte) {
+	const lineBytes, typicalBytes = 64, 320
+	for i := 0; i < min(len(block), typicalBytes); i += lineBytes {
+		s.warmed += block[i]
 	}
 }
 
