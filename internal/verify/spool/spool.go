@@ -69,13 +69,15 @@ func (s *Set) InMemory() bool { return s.file == nil }
 
 // Put copies a block into the set, unless it is there. It refuses one that does not match its CID.
 func (s *Set) Put(b car.Block) error {
-	if err := b.Check(); err != nil {
-		return err
-	}
 	if err := s.index.reserve(); err != nil {
 		return err
 	}
-	free, hash, err := s.probe(b.CID)
+	hash := hashOf(b.CID)
+	s.warmed += byte(*s.index.at(s.index.home(hash))) // It arrives while the block is hashed.
+	if err := b.Check(); err != nil {
+		return err
+	}
+	free, err := s.probe(b.CID, hash)
 	if err != nil || *free != 0 {
 		return err
 	}
@@ -184,17 +186,16 @@ func (s *Set) warm(block []byte) {
 }
 
 // probe returns the slot that holds cid, or else the free one where it belongs.
-func (s *Set) probe(cid *atp.CID) (at *slot, hash slot, err error) {
-	hash = hashOf(cid)
+func (s *Set) probe(cid *atp.CID, hash slot) (at *slot, err error) {
 	for i := s.index.home(hash); ; i++ {
 		if at = s.index.at(i); *at == 0 {
-			return at, hash, nil
+			return at, nil
 		}
 		if *at&hashMask == hash {
 			var buf [headerBytes]byte
 			header, err := s.read(at.address(), headerBytes, buf[:])
 			if err != nil || *(*atp.CID)(header[4:]) == *cid {
-				return at, hash, err
+				return at, err
 			}
 		}
 	}
@@ -225,7 +226,7 @@ func (s *Set) Find(cid *atp.CID) (Ref, error) {
 	if s.index.count == 0 {
 		return Ref{}, nil
 	}
-	at, _, err := s.probe(cid)
+	at, err := s.probe(cid, hashOf(cid))
 	if err != nil || *at == 0 {
 		return Ref{}, err
 	}
