@@ -122,6 +122,8 @@ func (w *world) flipAt(suffix string, eighths int) {
 	files, err := filepath.Glob(filepath.Join(w.cfg.Dir, "data", "*"+suffix))
 	if require.NoError(w.t, err); suffix == ".blob" {
 		files = w.packFiles()
+	} else if suffix == ofLayers {
+		files = w.layerTables()
 	}
 	require.NoError(w.t, w.node.Close())
 	var largest []byte
@@ -136,6 +138,18 @@ func (w *world) flipAt(suffix string, eighths int) {
 	}
 	largest[len(largest)*eighths/8] ^= 0x10
 	require.NoError(w.t, os.WriteFile(name, largest, 0o600))
+}
+
+// ofLayers stands for a suffix, and picks the tables of stages and merged layers.
+const ofLayers = "layers"
+
+func (w *world) layerTables() (files []string) {
+	levels, err := w.node.db.SSTables(pebble.WithKeyRangeFilter([]byte{0x40}, []byte{0xc0}))
+	require.NoError(w.t, err)
+	for _, table := range slices.Concat(levels...) {
+		files = append(files, filepath.Join(w.cfg.Dir, "data", table.BackingSSTNum.String()+".sst"))
+	}
+	return files
 }
 
 // packFiles leaves out the blob files of stages, whose keys come after those of all shards.
@@ -382,7 +396,7 @@ func TestALoneNodeSaysWhatItCannotRepair(t *testing.T) {
 func TestALoneNodeStartsWithDamageAmongAnAppsRows(t *testing.T) {
 	w := newWorld(t, sized(29, 8, 1000), quiet, func(c *Config) { c.Shards = 1 })
 	w.converge()
-	w.flip(".sst")
+	w.flip(ofLayers)
 	w.start(scrubbing)
 	w.reportsDamageAndAnswersRightly()
 }

@@ -11,7 +11,7 @@ import (
 func TestASalvageOutlastsDamageThatTheNodeStartedWith(t *testing.T) {
 	w := newWorld(t, sized(27, 4, 2000), quiet, oneShard)
 	w.converge()
-	w.flip(".sst")
+	w.flip(ofLayers)
 	disk := &nearlyFull{FS: vfs.Default}
 	disk.full.Store(true) // So the shard takes no write, like one without a majority.
 	defer disk.full.Store(false)
