@@ -31,7 +31,7 @@ func TestAMergeReadsWhatAScanDoes(t *testing.T) {
 		m.lead()
 		r, err := m.OpenAppRows()
 		require.NoError(t, err)
-		want, got := r.merged(r.list.closed, span{}, leastAhead), r.mergeRows(r.list.closed)
+		want, got := r.merged(r.list.closed, span{}, mostAhead), r.mergeRows(r.list.closed)
 		for want.next() {
 			require.True(t, got.next())
 			require.Equal(t, want.key, got.key)
