@@ -16,15 +16,16 @@ type known struct {
 	layers []uint8
 }
 
-type knownBases struct {
+// Hashes keeps what is known of a world's busy repos. The zero value is ready to use.
+type Hashes struct {
 	bySeed  sync.Map
 	records atomic.Int64
 }
 
 // BusyTree is Tree for a repo that will be written to. While there is room, it keeps 33 bytes more for each record.
 func (b Base) BusyTree() Tree {
-	all := &b.world.known
-	if all.records.Add(int64(b.len)) > mostKnownRecords {
+	all := b.world.Hashes
+	if all == nil || all.records.Add(int64(b.len)) > mostKnownRecords {
 		return b.Tree()
 	}
 	maker := b.builder(0, b.len, nil)
@@ -36,8 +37,8 @@ func (b Base) BusyTree() Tree {
 
 // WithKnown returns the same base, which is quicker if it has had a BusyTree.
 func (b Base) WithKnown() Base {
-	if b.known == nil {
-		k, _ := b.world.known.bySeed.Load(b.seed)
+	if b.known == nil && b.world.Hashes != nil {
+		k, _ := b.world.Hashes.bySeed.Load(b.seed)
 		b.known, _ = k.(*known)
 	}
 	return b

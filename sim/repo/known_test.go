@@ -15,7 +15,7 @@ func TestWhatIsKeptOfABusyRepoChangesNothing(t *testing.T) {
 		}
 		return car
 	}
-	world := World{Seed: 1, Sizes: []uint32{0, 1, 2, 9, 3000}}
+	world := World{Seed: 1, Sizes: []uint32{0, 1, 2, 9, 3000}, Hashes: new(Hashes)}
 	for i := range world.Sizes {
 		base := world.Base(i)
 		require.Equal(t, exported(base.Tree()), exported(base.BusyTree()))

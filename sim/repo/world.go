@@ -127,8 +127,8 @@ type World struct {
 	PostBytes int
 	// RareFollows starts each repo with 1% follows, and more reposts in their place.
 	RareFollows bool
-
-	known knownBases
+	// Hashes, if set, speeds up busy repos.
+	Hashes *Hashes
 }
 
 // Salts keep apart the generators that are seeded from the same numbers.
