@@ -14,6 +14,7 @@ type AppRows struct {
 	list    layerList
 	it      *pebble.Iterator // all layers share it
 	page    pageReader
+	open    *bundles         // the open layer, once it has been read
 	cursors []*[]layerCursor // to give back
 	met     *roaring.Bitmap  // if set, it collects the repos in layers that have no summary
 	err     error            // the first; nothing read is of use after one
@@ -84,6 +85,10 @@ func (r *AppRows) layersOf(app uint32) []Layer {
 
 // find passes fn the row, if l has one, for each of some sorted keys. The row is valid during the call.
 func (r *AppRows) find(l *Layer, keys [][]byte, fn func(i int, found row)) {
+	if bundles, ok := r.bundlesOf(l.layerID); ok {
+		bundles.find(keys, fn)
+		return
+	}
 	var it *pebble.Iterator
 	var at key
 	prefix, inBlock := 0, false

@@ -93,6 +93,10 @@ func (b *Backup) writeLayers(out *backupWriter, tag byte) {
 			switch rest := k[len(from):]; {
 			case l.purged == nil || l.inBlocks() && rest[0] == partSummary:
 				out.add(to, value)
+			case !l.inBlocks() && bundleNumber(rest) != 0:
+				left, err := bundleWithout(value, filter.drops)
+				out.fail(err)
+				out.add(to, left)
 			case !l.inBlocks():
 				if !filter.drops(rest) {
 					out.add(to, value)

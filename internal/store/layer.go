@@ -10,8 +10,8 @@ import (
 // A shard's app rows lie in layers. The newest layer that has a private key or an index entry decides it, and
 // a counter is the sum over all layers.
 //
-//   - The open layer is on top. It takes the rows of small changes, as ordinary rows of the store. The leader
-//     closes it when it is large or old enough, and from then on it never changes.
+//   - The open layer is on top. It takes the rows of small changes, in bundles. The leader
+//     makes a stage of it when it is large or old enough. A new leader closes it as it is.
 //   - A stage is the rows of one large change, in blocks. The leader writes it ahead and publishes it.
 //   - A merged layer is what a replica has made of adjacent layers by itself, with no log entry. So replicas
 //     differ in their layers and agree in their rows, and the shard's keys are whole at any moment.

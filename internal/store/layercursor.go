@@ -133,6 +133,10 @@ func (c *layerCursor) fetch(r *AppRows, prefix int, ok bool, fn func(rest, value
 }
 
 func (c *layerCursor) fetchRows(r *AppRows) {
+	if bundles, ok := r.bundlesOf(c.layer.layerID); ok {
+		c.fetchBundled(r, bundles)
+		return
+	}
 	prefix := c.layer.prefix(nil, r.view.Shard).clip()
 	hi := prefix.end()
 	if c.span.hi != nil {

@@ -2,6 +2,8 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,16 +12,23 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 )
 
-// The open layer is closed at this size or age, or by a purge. Its rows cost the store ten times what rows in blocks do.
+// The open layer is closed at this size or age, or by a purge. Its leader has it in memory, and so has any replica that reads it.
 const (
-	openBytes = 1 << 20
+	openBytes = 512 << 10
 	openFor   = time.Hour
+	// bundleBytes is what a bundle counts for beside its rows.
+	bundleBytes = 64
 )
+
+// sortedBit marks the ID of a stage that was made of an open layer.
+const sortedBit = 1 << 63
 
 // Stack is the leader's side of a shard's layers, as of the last write that it was given. Those writes must
 // go into the log in the order of the calls.
 type Stack struct {
 	open      Layer
+	bundles   []*newBundle // of the open layer
+	mark      [leadMarkLen]byte
 	repos     map[uint32]bool // with rows in the open layer
 	published uint64
 	backups   uint64
@@ -39,8 +48,9 @@ func Restack(db *pebble.DB, w *Writes, now actor.Time) (*Stack, error) {
 	if err := r.Close(); err != nil {
 		return nil, err
 	}
+	binary.BigEndian.PutUint64(s.mark[:], rand.Uint64()) //nolint:gosec // It need only differ.
 	switch {
-	case used:
+	case used: // It stays as it is, so that the lead waits for no reading, and begins even if a row is damaged.
 		s.open.bytes, s.open.since = openBytes/2, now.Add(-openFor) // Neither is stored.
 		if prefix := s.open.prefix(nil, v.Shard); s.open.tag == tagApp {
 			size, err := db.EstimateDiskUsage(prefix, prefix.end())
@@ -48,7 +58,7 @@ func Restack(db *pebble.DB, w *Writes, now actor.Time) (*Stack, error) {
 				return nil, err
 			}
 		}
-		s.close(w)
+		s.publish(w, s.openNext())
 	case s.open.tag == tagApp:
 		s.open = Layer{layerID: layerID{tagOpened, 1}}
 		s.putHead(w)
@@ -58,16 +68,15 @@ func Restack(db *pebble.DB, w *Writes, now actor.Time) (*Stack, error) {
 
 // Add appends a repo's change to w, and places the rows that its draft wrote there in the open layer. It also dates the marks of a fold.
 func (s *Stack) Add(w, change *Writes, repo uint32, now actor.Time) {
-	from, size := w.Len(), 0
-	w.Add(change)
-	for r := batchrepr.Reader(w.Repr()[from:]); len(r) > 0; {
+	size := 0
+	for r := batchrepr.Read(change.Repr()); len(r) > 0; {
 		switch kind, k, value, _, _ := r.Next(); {
 		case k[2] == tagFolded && kind == pebble.InternalKeyKindSet:
-			binary.BigEndian.PutUint64(value, s.backups)
+			w.set(k, key(nil).u64(s.backups))
 		case k[2] == tagOpened:
-			binary.BigEndian.PutUint64(k[3:], s.open.id)
-			size += len(k) + len(value)
-			s.open.apps |= appBit(appOf(k[3+8:])) & purgeBit
+			size += s.bundle(w, layerID{tag: tagOpened}.storedRow(k[3+8:], value))
+		default:
+			w.write(kind, k, value)
 		}
 	}
 	if size == 0 {
@@ -80,6 +89,17 @@ func (s *Stack) Add(w, change *Writes, repo uint32, now actor.Time) {
 	if s.open.bytes += int64(size); s.open.bytes >= openBytes || s.open.apps != 0 {
 		s.close(w)
 	}
+}
+
+// bundle adds a row to w's bundle, and returns what that adds to the layer's size.
+func (s *Stack) bundle(w *Writes, r row) (size int) {
+	if w.bundle == nil {
+		w.bundle, size = &newBundle{key: s.open.bundleKey(w.Shard, uint32(len(s.bundles)+1))}, bundleBytes
+		w.bundle.out, s.bundles = append(make([]byte, 0, 256), s.mark[:]...), append(s.bundles, w.bundle)
+	}
+	w.bundle.add(&r, appKind(r.key) == kindIndex)
+	s.open.apps |= appBit(appOf(r.key)) & purgeBit
+	return size + len(r.key) + len(r.value)
 }
 
 // Publish puts a change's stages above all earlier rows of its repo. Other repos share only counters with it,
@@ -106,11 +126,39 @@ func (s *Stack) CloseIfStale(w *Writes, now actor.Time) {
 	}
 }
 
+// close replaces the open layer's bundles with a stage. So the leader sorts their rows once for all replicas.
 func (s *Stack) close(w *Writes) {
+	d := NewDraft(w.Shard, 0, nil)
+	defer d.Close()
+	for _, b := range s.bundles {
+		must(eachBundled(b.out, d.addRow))
+	}
+	stored := uint32(len(s.bundles))
+	if w.bundle != nil {
+		w.bundle, stored = nil, stored-1
+	}
+	w.deleteBundles(s.open.layerID, stored)
+	stage := newLayerWriter(w.Shard, Layer{layerID: layerID{tagStage, s.open.id | sortedBit}, since: s.open.since}, func(k, value []byte) error {
+		w.set(k, value)
+		return nil
+	})
+	for repo := range s.repos {
+		stage.repos.Add(repo)
+	}
+	must(errors.Join(d.take(stage.add), stage.finish()))
+	if s.openNext(); stage.rows == 0 {
+		s.putHead(w)
+	} else {
+		s.publish(w, stage.Layer)
+	}
+}
+
+// openNext returns the layer that was open.
+func (s *Stack) openNext() Layer {
 	closed := s.open
-	s.open = Layer{layerID: layerID{tagOpened, closed.id + 1}}
+	s.open, s.bundles = Layer{layerID: layerID{tagOpened, closed.id + 1}}, nil
 	clear(s.repos)
-	s.publish(w, closed)
+	return closed
 }
 
 func (s *Stack) publish(w *Writes, l Layer) {
@@ -126,7 +174,7 @@ func (s *Stack) putHead(w *Writes) {
 	w.putHead(layerHead{s.open.id, s.published, s.backups, s.cuts})
 }
 
-// unplacedKey appends the key that a row has in a change, before Add gives it the open layer's ID.
+// unplacedKey appends the key that a row has in a change, before Add puts it in a bundle.
 func (s Shard) unplacedKey(dst key, k []byte) key {
 	return append(layerID{tag: tagOpened}.prefix(dst, s), k...)
 }
@@ -157,4 +205,19 @@ func (l layerID) storedRow(k, value []byte) row {
 		return row{key: k, deleted: true}
 	}
 	return row{key: k, value: value[1:]}
+}
+
+// addRow adds one that another draft has handed on. It never makes a stage.
+func (d *Draft) addRow(r *row) {
+	kind, value := pebble.InternalKeyKindSet, r.value
+	var delta [8]byte
+	if r.deleted {
+		kind = pebble.InternalKeyKindDelete
+	} else if appKind(r.key) == kindCounter {
+		kind, value = pebble.InternalKeyKindMerge, binary.LittleEndian.AppendUint64(delta[:0], uint64(varint(value)))
+	}
+	d.rows = append(d.rows, draftRow{leadOf(r.key), uint32(len(d.arena)), uint32(len(r.key)), uint32(len(value)), kind})
+	if d.arena = append(append(d.arena, r.key...), value...); len(d.arena) > smallDraftBytes {
+		d.grow()
+	}
 }

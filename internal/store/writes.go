@@ -14,6 +14,8 @@ type Writes struct {
 	Shard Shard
 	batch pebble.Batch
 	sums  map[hostTally]int64 // during SumTallies
+	// bundle has app rows that are not in the batch yet.
+	bundle *newBundle
 }
 
 // NewWrites returns an empty set.
@@ -28,6 +30,29 @@ func (w *Writes) deleteRange(from, to []byte) {
 	must(w.batch.DeleteRange(from, to, nil))
 }
 
+// write repeats one that was read from a batch.
+func (w *Writes) write(kind pebble.InternalKeyKind, k, value []byte) {
+	switch kind {
+	case pebble.InternalKeyKindSet:
+		w.set(k, value)
+	case pebble.InternalKeyKindMerge:
+		w.merge(k, value)
+	case pebble.InternalKeyKindDelete:
+		w.delete(k)
+	case pebble.InternalKeyKindRangeDelete:
+		w.deleteRange(k, value)
+	default:
+		must(fmt.Errorf("a write of kind %v", kind))
+	}
+}
+
+func (w *Writes) closeBundle() {
+	if w.bundle != nil {
+		w.set(w.bundle.key, w.bundle.out)
+		w.bundle = nil
+	}
+}
+
 func must(err error) {
 	if err != nil {
 		panic(fmt.Sprintf("store: %v", err))
@@ -35,7 +60,10 @@ func must(err error) {
 }
 
 // Add appends other's writes.
-func (w *Writes) Add(other *Writes) { must(w.batch.Apply(&other.batch, nil)) }
+func (w *Writes) Add(other *Writes) {
+	other.closeBundle()
+	must(w.batch.Apply(&other.batch, nil))
+}
 
 // Take is Add for writes that the caller is done with. It copies nothing if w is empty.
 func (w *Writes) Take(other *Writes) {
@@ -57,13 +85,26 @@ func (w *Writes) In(buf []byte) *Writes {
 }
 
 // Len is the size in bytes.
-func (w *Writes) Len() int { return w.batch.Len() }
+func (w *Writes) Len() int {
+	if w.bundle != nil {
+		return w.batch.Len() + len(w.bundle.out)
+	}
+	return w.batch.Len()
+}
 
 // Rows is the number of writes.
-func (w *Writes) Rows() int { return int(w.batch.Count()) }
+func (w *Writes) Rows() int {
+	if w.bundle != nil {
+		return int(w.batch.Count()) + 1
+	}
+	return int(w.batch.Count())
+}
 
 // Repr returns the Pebble batch. w must not change afterwards.
-func (w *Writes) Repr() []byte { return w.batch.Repr() }
+func (w *Writes) Repr() []byte {
+	w.closeBundle()
+	return w.batch.Repr()
+}
 
 // rangeDeleteRows is the size from which a prefix is removed by one range
 // tombstone. Each of those slows every read until the memtable is flushed, so
