@@ -53,7 +53,7 @@ func entryOf(e atp.Entry) Entry { return Entry{e.Path, CID(e.CID), Record(e.Reco
 //
 // The accessors find one value without decoding the rest, and report false if it is absent, has
 // another type or cannot be reached. A path names map keys from the top down, as in
-// r.Text("subject", "uri"). An empty path means r itself, which suits the results of Field and Items.
+// r.Text("subject", "uri"). An empty path means r itself, which suits the results of Field, Fields and Items.
 type Record []byte
 
 // Type returns the record's $type, or "".
@@ -89,6 +89,14 @@ func (r Record) Field(path ...string) (Record, bool) {
 // Items yields the elements of the array at path, or nothing.
 func (r Record) Items(path ...string) iter.Seq[Record] {
 	return convertEach(atp.Record(r).Items(path...), func(item atp.Record) Record { return Record(item) })
+}
+
+// Fields yields the names and values of the map at path, or nothing. A name is not copied, and need not be UTF-8.
+// With Items it walks a record of any lexicon. Bound the depth of such a walk, since each level reads all that is below it.
+func (r Record) Fields(path ...string) iter.Seq2[[]byte, Record] {
+	return func(yield func([]byte, Record) bool) {
+		atp.Record(r).Fields(path...)(func(name []byte, value atp.Record) bool { return yield(name, Record(value)) })
+	}
 }
 
 // AppendJSON appends the record's JSON form. It refuses a record that is outside the
