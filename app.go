@@ -3,6 +3,7 @@ package atmirror
 import (
 	"context"
 	"iter"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/app"
 )
@@ -78,6 +79,8 @@ func (k Kind) String() string { return app.Kind(k).String() }
 type Change struct {
 	Kind Kind
 	DID  string
+	// Time is when the mirror made the change. For a snapshot, that says nothing of when its records were written.
+	Time time.Time
 	// Since is the revision that the app last saw, or none in the repo's first
 	// change. Rev is the revision after this one, and Root its tree.
 	Since, Rev Rev
@@ -95,7 +98,7 @@ type Change struct {
 
 func changeOf(c *app.Change) *Change {
 	return &Change{
-		Kind: Kind(c.Kind), DID: c.DID, Since: Rev(c.Since), Rev: Rev(c.Rev), Root: CID(c.Root),
+		Kind: Kind(c.Kind), DID: c.DID, Time: c.Time, Since: Rev(c.Since), Rev: Rev(c.Rev), Root: CID(c.Root),
 		Active: c.Active, Status: c.Status, Handle: c.Handle, Host: c.Host, Ops: convertEach(c.Ops, opOf),
 	}
 }
@@ -124,8 +127,17 @@ func (b *Batch) Index(key, value []byte) { b.inner().Index(key, value) }
 // Unindex removes this repo's entry under key.
 func (b *Batch) Unindex(key []byte) { b.inner().Unindex(key) }
 
+// Lookup returns the value of this repo's entry under key, or nil if it has none. It sees what Get would.
+func (b *Batch) Lookup(key []byte) []byte { return b.inner().Lookup(key) }
+
 // Add changes a counter that all repos share.
 func (b *Batch) Add(key []byte, delta int64) { b.inner().Add(key, delta) }
+
+// AddUntil changes an expiring counter, which is apart from that of Add with the same key. The addition lapses at until,
+// rounded up to a minute. To take one back, add its opposite with the same time. One that lapsed long ago costs nothing.
+func (b *Batch) AddUntil(key []byte, delta int64, until time.Time) {
+	b.inner().AddUntil(key, delta, until)
+}
 
 // Append adds an item to the app's log in this repo's shard. The items of one change stay together.
 func (b *Batch) Append(item []byte) { b.inner().Append(item) }

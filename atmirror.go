@@ -252,6 +252,7 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	inner.Versions, inner.OnWrite = on.Versions, on.OnWrite
 	inner.Register = func(n *engine.Node) {
 		n.SetEntrySpacing(on.EntrySpacing)
+		n.RankAfresh(on.RankAfresh)
 		channel.Register(n)
 	}
 	inner.AroundLists = func(n *engine.Node, take func() error) error {

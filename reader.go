@@ -70,6 +70,8 @@ type Counter struct {
 	Value int64
 }
 
+func counterOf(c query.Counter) Counter { return Counter(c) }
+
 // Version returns the version of the app that reads go to now. It is an older one while a new one is being built.
 func (r *Reader) Version(ctx context.Context) (int, error) { return r.inner.Version(ctx) }
 
@@ -82,7 +84,7 @@ func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 // so a page can be short or empty. Give next as After to go on; it is nil after the last page.
 func (r *Reader) Counters(ctx context.Context, rg Range) (counters []Counter, next []byte, err error) {
 	found, next, err := r.inner.Counters(ctx, query.Range(rg))
-	return convert(found, func(c query.Counter) Counter { return Counter(c) }), next, err
+	return convert(found, counterOf), next, err
 }
 
 // Get returns the value of each private key, or nil.

@@ -70,7 +70,7 @@ func Start(t testing.TB, cfg atmirror.Config) *Mirror {
 		t.Fatalf("apptest: %v", err)
 	}
 	t.Cleanup(server.close)
-	m := &Mirror{t: t, server: server, machine: machine.Machine{FS: vfs.NewMem(), Net: process, EntrySpacing: time.Millisecond}}
+	m := &Mirror{t: t, server: server, machine: machine.Machine{FS: vfs.NewMem(), Net: process, EntrySpacing: time.Millisecond, RankAfresh: true}}
 	m.Client = &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 		return process.Dial(ctx, new(net.Dialer), address)
 	}}}

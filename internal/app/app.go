@@ -6,6 +6,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 )
@@ -95,6 +96,8 @@ func (k Kind) String() string {
 type Change struct {
 	Kind Kind
 	DID  string
+	// Time is when the mirror made the change. For a snapshot, that says nothing of when its records were written.
+	Time time.Time
 	// Since is the revision that the app last saw, or none in the repo's first
 	// change. Rev is the revision after this one, and Root its tree.
 	Since, Rev atp.Rev

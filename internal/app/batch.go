@@ -2,6 +2,7 @@ package app
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -19,6 +20,7 @@ type Batch struct {
 	draft *store.Draft
 	space store.Space
 	log   func(item []byte)
+	now   time.Time
 	err   error
 	put   map[string]bool // the private keys that a purge has set; nil in any other change
 }
@@ -29,8 +31,8 @@ func NewBatch(draft *store.Draft, space store.Space, log func(item []byte)) *Bat
 }
 
 // Begin readies b for a change. Call end after Apply: no private key outlives a purge.
-func Begin(b *Batch, kind Kind) (end func()) {
-	if kind != Purge {
+func Begin(b *Batch, c *Change) (end func()) {
+	if b.now = c.Time; c.Kind != Purge {
 		return func() {}
 	}
 	b.put = map[string]bool{}
@@ -80,10 +82,20 @@ func (b *Batch) Unindex(key []byte) {
 	}
 }
 
+// Lookup returns the value of this repo's entry under key, or nil.
+func (b *Batch) Lookup(key []byte) []byte { return b.draft.Indexed(b.space, key) }
+
 // Add changes a counter that all repos share.
 func (b *Batch) Add(key []byte, delta int64) {
 	if b.fits(key, nil) {
 		b.draft.Add(b.space, key, delta)
+	}
+}
+
+// AddUntil changes an expiring counter until a time.
+func (b *Batch) AddUntil(key []byte, delta int64, until time.Time) {
+	if b.fits(key, nil) {
+		b.draft.AddUntil(b.space, key, delta, until, b.now)
 	}
 }
 

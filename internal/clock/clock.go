@@ -105,6 +105,15 @@ func (c *Wall) Agreed() time.Time {
 	return date.Add(-skew)
 }
 
+// Witnessed is a date that has surely come: the machine's, put back if every witness says so. It is zero until one has spoken.
+func (c *Wall) Witnessed() time.Time {
+	if c.Heard().IsZero() {
+		return time.Time{}
+	}
+	date, skew := c.read()
+	return date.Add(-max(skew, 0))
+}
+
 func (c *Wall) read() (machine time.Time, skew time.Duration) {
 	now := time.Now()
 	if machine = now.Round(0); c.Machine != nil {

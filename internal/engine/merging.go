@@ -14,7 +14,7 @@ import (
 func (n *Node) newMerger() *store.Merger {
 	return &store.Merger{
 		DB: n.db, FS: cmp.Or(n.cfg.FS, vfs.Default), Dir: filepath.Join(n.env.TempDir, "merges"), Overloaded: n.env.Pacer.Overloaded,
-		Step: n.env.Pacer.Step,
+		Step: n.env.Pacer.Step, Date: n.env.Wall.Witnessed,
 		Hold: func(s store.Shard) (store.Guard, error) { return n.cluster.Replicas().Hold(uint16(s)) },
 		OnFailure: func(s store.Shard, err error) {
 			if store.IsDamage(err) {

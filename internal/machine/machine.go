@@ -21,6 +21,8 @@ type Machine struct {
 	Clock func() time.Time
 	// EntrySpacing, if set, is how long writes are gathered for one sync. A disk in memory needs little.
 	EntrySpacing time.Duration
+	// RankAfresh makes a ranking anew for each read, so that it never trails.
+	RankAfresh bool
 	// Versions, if set, makes the node act as a program with that range.
 	Versions version.Range
 	// OnWrite is shown each batch that one of the node's replicas applies.

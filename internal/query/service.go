@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -32,6 +33,8 @@ type Config struct {
 	Positions Positions
 	// Identities returns a shard's identities in memory.
 	Identities func(shard int) *store.IdentityCache
+	// Date decides what expiring counters still count.
+	Date func() time.Time
 }
 
 type none = struct{}
@@ -46,6 +49,7 @@ type Service struct {
 	gate    *gate
 	turns   *turns
 
+	rankings *rankings
 	appIDs   sync.Map // appKey -> the app's ID
 	versions sync.Map // app name -> chosenVersion
 }
@@ -79,5 +83,6 @@ func New(cfg Config) *Service {
 		progress:     OnReplica(q.views, "progress", readProgress),
 		exclusions:   OnReplica(q.views, "exclusions", readExclusions),
 	}
+	q.rankings = q.registerRankings()
 	return q
 }

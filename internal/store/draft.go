@@ -40,6 +40,7 @@ type Draft struct {
 	small   *draftSpace    // its own, while it has borrowed a large one
 	warmed  byte           // keeps the compiler from dropping inOrder's loads
 	private map[string]int // the latest of rows for each private key
+	entries ownEntries
 	stages  []Layer
 	err     error
 }
@@ -135,6 +136,11 @@ func (d *Draft) Index(s Space, name, value []byte) {
 func (d *Draft) Add(s Space, name []byte, delta int64) {
 	at := len(d.arena)
 	d.arena = s.counter(d.arena, name)
+	d.addCounter(at, delta)
+}
+
+// addCounter changes the counter whose key ends the arena.
+func (d *Draft) addCounter(at int, delta int64) {
 	// Apps tend to add to one counter for many records in a row.
 	for _, r := range d.rows[max(0, len(d.rows)-2):] {
 		if r.kind == pebble.InternalKeyKindMerge && bytes.Equal(d.keyOf(r), d.arena[at:]) {
@@ -150,9 +156,10 @@ func (d *Draft) Add(s Space, name []byte, delta int64) {
 }
 
 // Get returns a private key's value, or nil.
-func (d *Draft) Get(s Space, name []byte) []byte {
-	k := s.private(nil, name)
-	if i, ok := d.private[string(k)]; ok {
+func (d *Draft) Get(s Space, name []byte) []byte { return d.read(s.private(nil, name), d.private) }
+
+func (d *Draft) read(k []byte, latest map[string]int) []byte {
+	if i, ok := latest[string(k)]; ok {
 		if d.rows[i].kind == pebble.InternalKeyKindDelete {
 			return nil
 		}
@@ -213,7 +220,7 @@ func (d *Draft) take(fn func(*row) error) (err error) {
 			err = fn(&out)
 		}
 	})
-	d.arena, d.rows, d.private = d.arena[:0], d.rows[:0], nil
+	d.arena, d.rows, d.private, d.entries = d.arena[:0], d.rows[:0], nil, ownEntries{}
 	return err
 }
 

@@ -69,6 +69,8 @@ const (
 	kindIndex   = 'i' // escaped key, 0, 1, repo -> value
 	kindPrivate = 'k' // repo, key -> value
 	kindPurged  = 'p' // repo, under app 0: a deletion of all its private keys and index entries
+
+	kindExpiring = 'e' // escaped key, 0, 1, minute -> sum; to appKind, a counter
 )
 
 // Shard is a shard's number, and the source of its keys.
@@ -161,7 +163,9 @@ func appOf(k []byte) uint32 {
 }
 
 func appKind(k []byte) byte {
-	if _, rest := splitApp(k); len(rest) > 0 {
+	if _, rest := splitApp(k); len(rest) > 0 && rest[0] == kindExpiring {
+		return kindCounter
+	} else if len(rest) > 0 {
 		return rest[0]
 	}
 	return 0

@@ -93,6 +93,7 @@ func (m *merge) write(ctx context.Context) error {
 	}
 	purged := roaring.New() // Their marks sort first.
 	app, exists := uint32(0), true
+	droppable := m.droppableMinute()
 	r.met = w.repos
 	rows := r.mergeRows(m.inputs)
 	for n := 1; rows.next(); n++ {
@@ -111,7 +112,7 @@ func (m *merge) write(ctx context.Context) error {
 		case kindPurged:
 			purged.Add(repoOf(rows.key))
 		case kindCounter:
-			keep = keep && varint(rows.value) != 0
+			keep = keep && varint(rows.value) != 0 && !lapsed(rows.key, droppable)
 		default:
 			keep = keep && (purged.IsEmpty() || !purged.Contains(repoOf(rows.key)))
 		}

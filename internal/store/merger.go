@@ -45,6 +45,8 @@ type Merger struct {
 	Overloaded func() bool
 	// Step, if set, waits until a merge may use its core for another millisecond.
 	Step func(context.Context) error
+	// Date, if set, lets merges drop what expiring counters no longer count. It is zero while it is in doubt.
+	Date func() time.Time
 	// OnFailure is told of a merge that failed. It is tried again.
 	OnFailure func(Shard, error)
 	// SpareRate, if set, replaces spareRate, for a model that cannot wait hours. Below zero there are no spare merges.

@@ -27,7 +27,7 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 	draft := store.NewDraft(s.View.Shard, base.ID, ahead)
 	defer draft.Close()
 	var failure error // of the engine's own, while an app was running
-	change.Ops = p.iterate(ops, &failure)
+	change.Time, change.Ops = s.Date(), p.iterate(ops, &failure)
 	inline := 0 // bytes of items that are to go into the entry that publishes
 	for a := range p.apps.Fed {
 		if !wants(a.ID()) {
@@ -44,7 +44,7 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 			}
 		})
 		own := change
-		end := app.Begin(batch, change.Kind)
+		end := app.Begin(batch, &own)
 		err := s.Apps.Apply(p.ctx, a, &own, batch)
 		end()
 		if own := errors.Join(failure, draft.Err()); own != nil {

@@ -25,6 +25,7 @@ type Shard struct {
 	View  store.View // the store as it is now, not a snapshot
 	Apps  *apps.Registry
 	Pacer *pace.Pacer
+	Date  func() time.Time
 	// Spawn runs a function in the background. Its error ends the leader.
 	Spawn func(func() error) bool
 

@@ -1,0 +1,61 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// sumsRequest asks for counters, or for expiring ones as they are at Now, in seconds since 1970.
+type sumsRequest struct {
+	Keys     [][]byte
+	Expiring bool
+	Now      int64
+}
+
+// shareSums is one shard's share of each.
+type shareSums struct {
+	Shares []int64
+	Took   time.Duration
+}
+
+func (s shareSums) addTo(sums []int64) {
+	for i, share := range s.Shares {
+		sums[i] += share
+	}
+}
+
+func usualSumsBytes(r sumsRequest) int { return 8*len(r.Keys) + entryBytes }
+
+func readShareSums(v store.View, a store.App, r sumsRequest, room *room) (sums shareSums, err error) {
+	began := time.Now()
+	if err = room.use(8 * len(r.Keys)); err == nil && r.Expiring {
+		sums.Shares, err = v.ExpiringSums(a.ID, r.Keys, time.Unix(r.Now, 0))
+	} else if err == nil {
+		sums.Shares, err = v.Sums(a.ID, r.Keys)
+	}
+	sums.Took = time.Since(began)
+	return sums, err
+}
+
+// SumExpiring returns the value of each expiring counter: the sum of its additions that are yet to lapse.
+func (r *Reader) SumExpiring(ctx context.Context, keys [][]byte) ([]int64, error) {
+	ref, err := r.app(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reqs, req := map[int]appRequest[sumsRequest]{}, sumsRequest{keys, true, r.q.cfg.Date().Unix()}
+	for s := range r.q.cluster.Shards() {
+		reqs[s] = appRequest[sumsRequest]{ref, req}
+	}
+	parts, err := r.q.rankings.sums.CallEach(ctx, reqs)
+	if err != nil {
+		return nil, err
+	}
+	sums := make([]int64, len(keys))
+	for _, part := range parts {
+		part.addTo(sums)
+	}
+	return sums, nil
+}

@@ -1,0 +1,155 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+func TestARankingIsExactHoweverTheSharesLie(t *testing.T) {
+	withheld, summed := 0, 0
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		shards, totals := make([]map[string]int64, 1+random.IntN(8)), map[string]int64{}
+		scale, rows := 1+random.Int64N(1<<random.IntN(10)), 1+random.IntN(30)
+		for s := range shards {
+			shards[s] = map[string]int64{}
+			for range random.IntN(200) {
+				key, share := fmt.Sprint(random.IntN(100)), random.Int64N(scale+1)-scale/4
+				shards[s][key] += share
+				totals[key] += share
+			}
+		}
+		r := ranker{Ranking: Ranking{Size: 1 + random.IntN(1<<random.IntN(8))}, shards: len(shards)}
+		r.read = func(s int, rg store.ShareRange) (sharePage, error) {
+			page := sharePage{Slack: rg.Slack}
+			keys := slices.DeleteFunc(slices.Sorted(maps.Keys(shards[s])), func(key string) bool { return key < string(rg.From) })
+			if len(keys) > rows {
+				keys, page.Next = keys[:rows], []byte(keys[rows])
+			}
+			for _, key := range keys {
+				if share := shards[s][key]; share > rg.Slack || rg.Slack == 0 {
+					page.Shares = append(page.Shares, Counter{Key: []byte(key), Value: share})
+				} else {
+					withheld++
+				}
+			}
+			return page, nil
+		}
+		r.sum = func(keys [][]byte) ([]int64, error) {
+			summed += len(keys)
+			return mapErr(keys, func(key []byte) (int64, error) { return totals[string(key)], nil })
+		}
+		var want []Counter
+		for key, total := range totals {
+			if total > 0 {
+				want = append(want, Counter{Key: []byte(key), Value: total})
+			}
+		}
+		slices.SortFunc(want, func(a, b Counter) int { return cmp.Or(int(b.Value-a.Value), bytes.Compare(a.Key, b.Key)) })
+		got, err := r.run()
+		require.NoError(t, err)
+		require.Equal(t, want[:min(len(want), r.Size)], got, "seed %d", seed)
+	}
+	require.Greater(t, min(withheld, summed), 1000, "the short cuts were hardly taken")
+}
+
+// fakeRanking takes so much work and time, and counts its runs.
+type fakeRanking struct {
+	work   time.Duration
+	runs   atomic.Int64
+	broken atomic.Bool
+}
+
+var errBroken = errors.New("broken")
+
+func (f *fakeRanking) rank(ctx context.Context) (Top, time.Duration, error) {
+	top := Top{[]Counter{{Key: []byte("k"), Value: f.runs.Add(1)}}, time.Now()}
+	if syncx.Sleep(ctx, f.work); f.broken.Load() {
+		return Top{}, f.work, errBroken
+	}
+	return top, f.work, nil
+}
+
+func inRankings(t *testing.T, test func(*testing.T, *rankings)) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &Service{rankings: newRankings()}
+		go q.KeepRankings(t.Context())
+		test(t, q.rankings)
+	})
+}
+
+func TestASlowRankingKeepsNobodyWaitingAndKeepsToItsShare(t *testing.T) {
+	inRankings(t, func(t *testing.T, all *rankings) {
+		slow, began := &fakeRanking{work: time.Minute}, time.Now()
+		for range 3 {
+			_, err := all.top(t.Context(), rankingKey{}, slow.rank)
+			require.ErrorIs(t, err, ErrNotRanked)
+			require.Equal(t, firstWait, time.Since(began))
+		}
+		for range 109 {
+			time.Sleep(time.Minute)
+			asked := time.Now()
+			top, err := all.top(t.Context(), rankingKey{}, slow.rank)
+			require.NoError(t, err)
+			require.Zero(t, time.Since(asked))
+			require.LessOrEqual(t, time.Since(top.AsOf), 12*time.Minute)
+			require.Equal(t, "k", string(top.Counters[0].Key))
+			top.Counters[0].Key[0] = 'x'
+		}
+		require.EqualValues(t, 10, slow.runs.Load())
+
+		time.Sleep(rankedFor + time.Hour)
+		runs := slow.runs.Load()
+		time.Sleep(time.Hour)
+		require.Equal(t, runs, slow.runs.Load(), "nobody wants it")
+	})
+}
+
+func TestARankingOutlastsAFailoverButNotAnOutage(t *testing.T) {
+	inRankings(t, func(t *testing.T, all *rankings) {
+		quick := &fakeRanking{work: time.Millisecond}
+		after := func(d time.Duration) error {
+			time.Sleep(d)
+			_, err := all.top(t.Context(), rankingKey{}, quick.rank)
+			return err
+		}
+		require.NoError(t, after(0))
+		quick.broken.Store(true)
+		require.NoError(t, after(time.Minute))
+		require.ErrorIs(t, after(5*time.Second), errBroken)
+		quick.broken.Store(false)
+		require.NoError(t, after(3*time.Second))
+	})
+}
+
+func TestANodeKeepsFewRankings(t *testing.T) {
+	inRankings(t, func(t *testing.T, all *rankings) {
+		ask := func(size int) error {
+			_, err := all.top(t.Context(), rankingKey{size: size}, new(fakeRanking).rank)
+			return err
+		}
+		for size := range maxRankings {
+			require.NoError(t, ask(size))
+		}
+		require.ErrorContains(t, ask(maxRankings), "already keeps")
+		time.Sleep(displacedAfter)
+		require.NoError(t, ask(maxRankings))
+		synctest.Wait()
+		require.Len(t, all.kept, maxRankings)
+	})
+}
