@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/backlinks"
 	node "github.com/larkfeed/atmirror/internal/engine"
 )
 
@@ -22,6 +23,7 @@ type runCmd struct {
 	Password      string   `group:"Node" placeholder:"TEXT" help:"Password of the HTTP user admin. Other users can see a flag, so prefer the variable."`
 	ReadPassword  string   `group:"Node" placeholder:"TEXT" help:"Password that allows status, metrics, reads and /subscribe, but no change, backup or feed. Prefer the variable."`
 	Public        []string `group:"Node" placeholder:"PATH" help:"Serve the protocol's reads, /subscribe or an app's reads under these paths to anyone, with CORS, like /xrpc/."`
+	Backlinks     bool     `group:"Node" help:"Index the links in all records, and serve them as Constellation does. Give it to every node."`
 	Cache         byteSize `group:"Node" placeholder:"SIZE" help:"Memory for the block cache, like 4GiB."`
 	IdentityCache byteSize `group:"Node" placeholder:"SIZE" help:"Most memory for identities, at 84 bytes each (default a ninth of memory, up to 4GiB)."`
 	LogLevel      string   `group:"Node" default:"info" enum:"debug,info,warn,error" placeholder:"LEVEL" help:"debug, info (default), warn or error."`
@@ -119,7 +121,9 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 }
 
 func (c *runCmd) config(p *Program) (cfg atmirror.Config, err error) {
-	cfg = c.plain(p)
+	if cfg = c.plain(p); c.Backlinks {
+		backlinks.Enable(&cfg)
+	}
 	var missing []string
 	for _, need := range []struct {
 		flag  string

@@ -16,10 +16,10 @@ func TestPostsThatTheMirrorLacksDoNotEmptyTheFrontPage(t *testing.T) {
 	hello := ann.Create(posts, `{"text": "hello"}`)
 	for i := range 60 {
 		absent := about(fmt.Sprintf("at://did:web:elsewhere.example.com/%s/%d", posts, i))
-		bob.Create(likes, absent)
-		bob.Create(reposts, absent)
+		bob.Put(pathAgo(likes, 0), absent)
+		bob.Put(pathAgo(reposts, 0), absent)
 	}
-	bob.Create(likes, about(hello))
+	bob.Put(pathAgo(likes, 0), about(hello))
 
 	top := get[frontPage](t, m, "/larkfeed/top", nil).Top
 	require.Len(t, top, 1)

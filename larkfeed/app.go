@@ -1,5 +1,5 @@
 // Package larkfeed is a small social app on the engine's public API: exact counts
-// of likes, reposts, followers and records, who reacted to a post, and word search.
+// of likes, reposts, followers and records, who reacted to a post, rankings and word search.
 //
 // Its rows are most of what a backfill writes, so it keeps few, and short ones.
 // A like, repost, reply or follow is one addition to a counter whose key is 11 or 16 bytes.
@@ -34,7 +34,7 @@ var present = app{listsReactions: true, countsAccounts: true, terms: terms}
 
 type app struct {
 	listsReactions bool
-	// countsAccounts has an account count once for a post or another account, whatever number of records it has.
+	// countsAccounts has an account count once for a post or another account, whatever number of records it has. Trends need it.
 	countsAccounts bool
 	terms          func(text string) iter.Seq[string]
 }
@@ -67,6 +67,9 @@ type writer struct {
 	wroteFollows bool
 	// votes has the change's likes and reposts, at about a twentieth of their size.
 	votes []vote
+	// recent has those that count for trends, and left the trends that the repo has left, with when its part would lapse.
+	recent map[postCounter]trendVote
+	left   map[postCounter]int64
 }
 
 // record adds a record's rows (+1) or takes them away (-1).
@@ -80,7 +83,7 @@ func (w *writer) record(collection, rkey string, record atmirror.Record, delta i
 		w.reaction(repostTag, rkey, record, delta)
 	case follows:
 		if did, ok := record.Text("subject"); ok {
-			if w.key = accountKey(w.key[:0], did); w.countsAccounts {
+			if w.key = w.accountKey(w.key[:0], did); w.countsAccounts {
 				w.follow(delta)
 			} else {
 				w.batch.Add(w.key, delta)
@@ -95,11 +98,11 @@ func (w *writer) reaction(tag byte, rkey string, record atmirror.Record, delta i
 	if uri, ok := record.Text("subject", "uri"); ok {
 		if w.key = w.postKey(w.key[:0], tag, uri); w.countsAccounts {
 			w.votes = append(w.votes, vote{postCounter(w.key), int32(delta)})
+			if delta > 0 {
+				w.noteRecent(postCounter(w.key), uri, parseTID(rkey))
+			}
 		} else {
 			w.batch.Add(w.key, delta)
-		}
-		if w.isNews(delta) {
-			w.announce(tag, uri)
 		}
 		w.list(rkey, delta)
 	}
@@ -133,17 +136,9 @@ func (w *writer) post(rkey string, record atmirror.Record, delta int64) {
 		w.batch.Add(w.key, delta)
 		w.list(rkey, delta)
 	}
-	if w.isNews(delta) {
-		w.announce(postTag, postURI(w.change.DID, rkey))
+	if delta > 0 && w.change.Kind == atmirror.Commit { // The log has the latest posts. What a backfill brings is history.
+		if w.entry = postItem(w.entry[:0], postTag, postURI(w.change.DID, rkey)); len(w.entry) > 0 {
+			w.batch.Append(w.entry)
+		}
 	}
 }
-
-func (w *writer) announce(tag byte, uri string) {
-	if w.entry = postItem(w.entry[:0], tag, uri); len(w.entry) > 0 {
-		w.batch.Append(w.entry)
-	}
-}
-
-// isNews reports whether a record belongs in the log of recent activity, from
-// which the front page is made. What a backfill brings is history.
-func (w *writer) isNews(delta int64) bool { return delta > 0 && w.change.Kind == atmirror.Commit }

@@ -72,7 +72,7 @@ func (asked subjects) keys(a app) (keys [][]byte) {
 		keys = append(keys, a.postKey(nil, likeTag, uri), a.postKey(nil, repostTag, uri))
 	}
 	for _, did := range asked.Accounts {
-		keys = append(keys, accountKey(nil, did))
+		keys = append(keys, a.accountKey(nil, did))
 	}
 	for _, collection := range asked.Collections {
 		keys = append(keys, collectionKey(nil, collection))

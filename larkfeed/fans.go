@@ -14,8 +14,8 @@ import (
 
 // An account is one fan of a post however many likes it has of it, and likewise for reposts. So a repo must know which
 // counters it is in. A private key for each would be a third row for most records, so a first load packs them instead:
-// a fingerprint each, in buckets. A counter with several records, or that a later change touches, has a private key
-// of its own with the number of records, and is in no bucket. journal/one-fan.md has the other designs.
+// a fingerprint each, in buckets. A counter with several records or a recent one, or that a later change touches, has
+// a private key of its own with a standing, and is in no bucket. journal/one-fan.md has the other designs.
 
 const (
 	fingerprintBytes = 8
@@ -56,26 +56,28 @@ func (w *writer) writeVotes() {
 	packed := w.openBuckets(len(votes))
 	for i := range votes {
 		counter, delta := votes[i].counter[:], int64(votes[i].delta)
-		if packed.isNew && delta == 1 {
+		if _, isRecent := w.recent[votes[i].counter]; packed.isNew && delta == 1 && !isRecent {
 			packed.add(counter)
 			w.batch.Add(counter, 1)
 			continue
 		}
-		key, before := append(append(w.key[:0], votesTag), counter...), int64(0)
+		key, s := append(append(w.key[:0], votesTag), counter...), standing{}
 		wasPacked := !packed.isNew && packed.take(counter)
 		if wasPacked {
-			before = 1
+			s.records = 1
 		} else if !packed.isNew {
-			before, _ = binary.Varint(w.batch.Get(key))
+			s = standingOf(w.batch.Get(key))
 		}
-		if after := before + delta; after > 0 {
-			w.batch.Put(key, binary.AppendVarint(key[len(key):], after))
+		w.countOnce(counter, s.records, s.records+delta)
+		s.records += delta
+		if w.trend(votes[i].counter, &s); s.records > 0 {
+			w.batch.Put(key, s.append(key[len(key):]))
 		} else if !wasPacked {
 			w.batch.Delete(key)
 		}
-		w.countOnce(counter, before, before+delta)
 	}
 	packed.write(w.change.Kind == atmirror.Withdraw)
+	w.leaveTrends()
 }
 
 // buckets is the packed counters of one repo. Their number is fixed when they are made, and they only shrink.

@@ -40,11 +40,22 @@ func collectionKey(dst []byte, collection string) []byte {
 	return append(append(dst, collectionTag), collection...)
 }
 
-func accountKey(dst []byte, did string) []byte {
+// accountKey has a did:web in full, so that a ranking can name it. Zeros make that longer than any packed key.
+func (a app) accountKey(dst []byte, did string) []byte {
 	if key, ok := appendPLC(append(dst, followerTag), did); ok {
 		return key
+	} else if a.countsAccounts && strings.HasPrefix(did, "did:web:") && len(did) < maxItemBytes {
+		return append(append(append(dst, followerTag), make([]byte, plcBytes)...), did...)
 	}
 	return hashedKey(dst, followerTag, did)
+}
+
+// unpackAccount returns the DID in a key that starts with followerTag.
+func unpackAccount(key []byte) string {
+	if len(key) == 1+plcBytes {
+		return plcPrefix + plcEncoding.EncodeToString(key[1:])
+	}
+	return string(key[1+plcBytes:])
 }
 
 // postCounter is the key of a post's likes, reposts or replies. These are most of the rows, so it has no tag: it is 85 bits of

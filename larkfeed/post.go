@@ -12,6 +12,8 @@ type post struct {
 	Text string `json:"text"`
 	// CreatedAt is whatever the author wrote.
 	CreatedAt string `json:"createdAt,omitempty"`
+	// Trend is its likes and reposts of the last hour. Only the front page has it.
+	Trend int64 `json:"trend,omitempty"`
 }
 
 func newPost(did string, entry atmirror.Entry) *post {

@@ -43,7 +43,7 @@ func TestPageShowsWhoReacted(t *testing.T) {
 		require.Contains(t, b.Eval(listed+"[0].innerText"), first)
 	}
 
-	b.Open(front.URL + "/larkfeed/")
+	b.Open(front.URL + "/larkfeed/#latest")
 	b.Click(".post .likes")
 	shows("Likes 30", 25, bob.DID+"\nliked this")
 	require.Equal(t, "hello", b.Eval("view.querySelector('.post .text').innerText"))

@@ -20,6 +20,7 @@ func Routes(mux *http.ServeMux, engine *atmirror.Engine) {
 	mux.Handle("GET /larkfeed/search", httpjson.Handler(s.search))
 	mux.Handle("GET /larkfeed/reactions", httpjson.Handler(s.reactions))
 	mux.Handle("GET /larkfeed/top", httpjson.Handler(s.top))
+	mux.Handle("GET /larkfeed/followed", httpjson.Handler(s.followed))
 	mux.Handle("GET /larkfeed/freshness", httpjson.Handler(func(r *http.Request) (any, error) { return engine.Freshness(r.Context()) }))
 	mux.Handle("GET /larkfeed/accounts/{did}", httpjson.Handler(s.account))
 

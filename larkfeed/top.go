@@ -7,14 +7,14 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/larkfeed/atmirror"
 )
 
 const (
-	// recentBytes is how much of the log counts as "lately": about 10,000 likes,
-	// reposts and posts.
-	recentBytes = 256 << 10
+	// recentBytes is how much of the log is read for the latest posts: about 2,500 of them.
+	recentBytes = 64 << 10
 	// tagSample is how many of the newest posts are read for their hashtags.
 	tagSample = 500
 	// topSample is how many of the leading posts are tried. A mirror of some repos lacks most of them.
@@ -33,21 +33,23 @@ type datedPost struct {
 }
 
 type frontPage struct {
-	Top      []*post   `json:"top"`
+	Top []*post `json:"top"`
+	// TopAsOf is absent while the ranking is being made.
+	TopAsOf  time.Time `json:"topAsOf,omitzero"`
 	Latest   []*post   `json:"latest"`
 	Hashtags []hashtag `json:"hashtags"`
 	// Sampled is how many posts the hashtags were counted in.
 	Sampled int `json:"sampled"`
 }
 
-// top makes the front page from the log of recent activity. The log holds only
+// top makes the front page from the trends and the log of recent posts. Those hold only
 // keys, and every post is read afresh, so nothing deleted or hidden is shown.
 func (s service) top(r *http.Request) (any, error) {
 	items, err := s.reader.Recent(r.Context(), recentBytes/s.engine.Shards())
 	if err != nil {
 		return nil, err
 	}
-	reactions, future := map[string]int{}, firstFutureTID()
+	future := firstFutureTID()
 	var fresh []datedPost
 	for _, item := range items {
 		if uri, ok := unpackPost(item); ok && item[0] == postTag {
@@ -57,16 +59,10 @@ func (s service) top(r *http.Request) (any, error) {
 				tid = 0
 			}
 			fresh = append(fresh, datedPost{tid, uri})
-		} else if ok {
-			reactions[uri]++
 		}
 	}
-	page := frontPage{Top: []*post{}, Latest: []*post{}}
-	err = s.eachKept(r.Context(), leaders(reactions, topSample), func(_ int, p *post) bool {
-		page.Top = append(page.Top, p)
-		return len(page.Top) < topCount
-	})
-	if err != nil {
+	page := frontPage{Latest: []*post{}}
+	if page.Top, page.TopAsOf, err = s.trending(r.Context()); err != nil {
 		return nil, err
 	}
 
@@ -86,6 +82,22 @@ func (s service) top(r *http.Request) (any, error) {
 	})
 	page.Hashtags = topHashtags(uses)
 	return page, err
+}
+
+func (s service) trending(ctx context.Context) (found []*post, asOf time.Time, err error) {
+	top, err := s.ranked(ctx, atmirror.Ranking{Expiring: true, Size: topSample})
+	if err != nil {
+		return nil, asOf, err
+	}
+	found, uris := []*post{}, make([]string, len(top.Counters))
+	for i, c := range top.Counters {
+		uris[i], _ = unpackPost(c.Key)
+	}
+	err = s.eachKept(ctx, uris, func(i int, p *post) bool {
+		p.Trend, found = top.Counters[i].Value, append(found, p)
+		return len(found) < topCount
+	})
+	return found, top.AsOf, err
 }
 
 // eachKept is each for a mirror that may keep likes and no posts, or may have dropped the posts that its log names.

@@ -16,7 +16,7 @@ func TestTheFrontPageHasPostsWhoseKeysCannotBePacked(t *testing.T) {
 	odd := author.Put(posts+"/no-date", `{"text": "odd"}`)
 	usual := author.Create(posts, `{"text": "usual"}`)
 	for _, uri := range []string{odd, "at://did:web:a.test/" + posts + "/" + someTID, "at://junk/" + posts + "/ /", "junk"} {
-		fan.Create(likes, map[string]any{"subject": map[string]any{"uri": uri}})
+		fan.Put(pathAgo(likes, 0), map[string]any{"subject": map[string]any{"uri": uri}})
 	}
 	var page frontPage
 	require.Equal(t, http.StatusOK, m.Get("/larkfeed/top", &page))

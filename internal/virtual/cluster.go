@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/backlinks"
 	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/memnet"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -111,6 +112,9 @@ func (c *cluster) config(index int) atmirror.Config {
 			next.Version++
 			cfg.Apps = append(cfg.Apps, next)
 		}
+	}
+	if slices.Contains(founders.Args, "--backlinks") {
+		backlinks.Enable(&cfg)
 	}
 	return cfg
 }

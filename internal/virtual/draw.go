@@ -72,6 +72,9 @@ func Draw(seed uint64) Plan {
 	if s.Cluster.Nodes == 5 {
 		p.Machines.Replicas = oneOf(d, 3, 3, 3, 5)
 	}
+	if seed%5 == 0 { // The dice are left alone, so that each seed keeps its faults.
+		s.Cluster.Args = []string{"--backlinks"}
+	}
 	var length sim.Duration
 	s.Steps, length = d.steps(s.Cluster.Nodes)
 	s.Network = d.network(length)

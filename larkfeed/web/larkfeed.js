@@ -3,11 +3,11 @@ import { api, button, byID, duration, el, fill, keepFresh, keyed, link, meter, n
 
 /**
  * @typedef {import("../ui/dom.js").Child} Child
- * @typedef {{uri: string, text: string, createdAt?: string}} Post
+ * @typedef {{uri: string, text: string, createdAt?: string, trend?: number}} Post
  * @typedef {number | null} Count is null if the mirror does not keep such records
  * @typedef {{likes: Count, reposts: Count}} Reactions
  * @typedef {{kind: string, did: string, uri: string, reply?: Post}} Reaction
- * @typedef {{top: Post[], latest: Post[], hashtags: {tag: string, posts: number}[], sampled: number}} FrontPage
+ * @typedef {{top: Post[], topAsOf?: string, latest: Post[], hashtags: {tag: string, posts: number}[], sampled: number}} FrontPage
  * @typedef {{did: string, handle?: string, displayName?: string, description?: string, records: number, followers: Count, posts?: Post[], morePosts?: boolean}} Account
  */
 
@@ -16,6 +16,7 @@ const pageSize = 25;
 const maxResults = 1000;
 /** How many short pages are fetched to fill the list. */
 const maxPages = 5;
+const beingRanked = "The ranking is still being made.";
 
 /**
  * The reader's place, which is kept in the browser's history for Back and reload: the cursor
@@ -102,7 +103,8 @@ async function postList(posts, empty, marked = []) {
       el("div.reactions.muted",
         link(reactionsPlace(post.uri, "like"), tally("likes", likes)),
         link(reactionsPlace(post.uri, "repost"), tally("reposts", reposts)),
-        link(reactionsPlace(post.uri, "reply"), el("span.replies", "Replies"))));
+        link(reactionsPlace(post.uri, "reply"), el("span.replies", "Replies")),
+        post.trend !== undefined && el("span.trend", el("b", `+${number(post.trend)}`), " in the last hour")));
   });
 }
 
@@ -136,9 +138,25 @@ const figure = (n) => (n === null ? "–" : number(n));
  * @returns {Promise<Child[]>}
  */
 async function frontView(front, latest) {
-  const tabs = [link("#", "Top right now"), link("#latest", "Latest")];
+  const tabs = [link("#", "Trending"), link("#latest", "Latest")];
   tabs[Number(latest)].ariaCurrent = "page";
-  return [el("nav", ...tabs), ...(await postList(latest ? front.latest : front.top, "Nothing yet. Posts appear here as the live stream brings them."))];
+  if (latest) return [el("nav", ...tabs), ...(await postList(front.latest, "Nothing yet. Posts appear here as the live stream brings them."))];
+  return [
+    el("nav", ...tabs),
+    ...(await postList(front.top, front.topAsOf ? "Nothing that the mirror holds has trended in the last hour." : beingRanked)),
+    front.top.length > 0 && el("div.more", note(`By the accounts that liked or reposted them in the last hour. Ranked ${when(front.topAsOf)}.`)),
+  ];
+}
+
+/** @returns {Promise<void>} */
+async function showFollowed() {
+  /** @type {{accounts: {did: string, followers: number}[], asOf?: string}} */
+  const { accounts, asOf } = await api("/larkfeed/followed");
+  fill("followed",
+    ...accounts.map(({ did, followers }) => keyed(did, el("div",
+      el("div.leader", link(place("account", did), el("span.mono", did)), el("span.muted", number(followers))),
+      meter(followers / accounts[0].followers)))),
+    note(!asOf ? beingRanked : accounts.length ? `Ranked ${when(asOf)}.` : "None that the mirror holds."));
 }
 
 /**
@@ -311,7 +329,7 @@ async function showFreshness() {
 /** @returns {Promise<string | void>} */
 async function refresh() {
   const front = api("/larkfeed/top");
-  const [notLive] = await Promise.all([showFreshness(), showView(front), front.then(showSidebar)]);
+  const [notLive] = await Promise.all([showFreshness(), showView(front), front.then(showSidebar), showFollowed()]);
   return notLive;
 }
 

@@ -67,29 +67,39 @@ func isSampled(r sim.Record, oneIn uint64) bool {
 }
 
 // Larkfeed compares the app's counts and search results with the true records of the accounts that are shown.
-// The feed does not tell when an account has left the app or rejoined it, so after a recent change of status a wrong count or a missing post is tried again.
 func (f *Final) Larkfeed(ctx context.Context, fig Figures) error {
-	var due time.Time
+	return f.onceSettled(ctx, 0, func() error { return f.compareLarkfeed(ctx, fig) })
+}
+
+// onceSettled compares answers that may trail by some time. The feed does not tell when an account has left an app
+// or rejoined it, so after a recent change of status a wrong count or a missing post is tried again too.
+func (f *Final) onceSettled(ctx context.Context, trail time.Duration, compare func() error) error {
+	due := time.Now().Add(-settleTime)
 	for i := range f.Net.NumRepos() {
 		if since := f.Feed.view(i).since; since.After(due) && everHidden(f.Net.Repo(i)) {
 			due = since
 		}
 	}
-	for due = due.Add(settleTime); ; {
-		late := time.Now().After(due)
-		if err := f.compareLarkfeed(ctx, fig); err == nil || late || errors.Is(err, errWrongResult) || !syncx.Sleep(ctx, time.Second) {
+	for due = due.Add(settleTime + trail); ; {
+		late := !time.Now().Before(due)
+		if err := compare(); err == nil || late || errors.Is(err, errWrongResult) || !syncx.Sleep(ctx, time.Second) {
 			return err
 		}
 	}
 }
 
-func (f *Final) compareLarkfeed(ctx context.Context, fig Figures) error {
+// subjectsOneIn says what share of the subjects is compared.
+func (f *Final) subjectsOneIn() uint64 {
 	total := 0
 	for i := range f.Net.NumRepos() {
 		_, size := f.Net.Repo(i).Base()
 		total += size
 	}
-	oneIn, searches := uint64(total/recordsPerSample+1), f.searches()
+	return uint64(total/recordsPerSample + 1)
+}
+
+func (f *Final) compareLarkfeed(ctx context.Context, fig Figures) error {
+	oneIn, searches := f.subjectsOneIn(), f.searches()
 	if err := each(ctx, len(searches), func(i int) error { return f.ask(ctx, searches[i]) }); err != nil {
 		return err
 	}

@@ -42,6 +42,10 @@ func (r *run) readBack(ctx context.Context) error {
 	if r.Cluster.App == "larkfeed" {
 		r.verdict.Fail(final.Larkfeed(ctx, r.figures))
 		r.verdict.Fail(r.readers.JudgeCounts(ctx, r.figures))
+		r.verdict.Fail(final.Rankings(ctx, r.figures))
+	}
+	if slices.Contains(r.Cluster.Args, "--backlinks") {
+		r.verdict.Fail(final.Backlinks(ctx, r.figures))
 	}
 	r.judgeAudience(ctx, final)
 	listing.Wait()
