@@ -89,12 +89,13 @@ func measure(b *testing.B) usage {
 // workload is repos of the real network's sizes.
 type workload struct {
 	world        repo.World
+	app          atmirror.App
 	total        int64
 	next, loaded atomic.Int64 // repos, and records
 }
 
 func newWorkload(seed uint64, records int64) *workload {
-	w, r := &workload{world: repo.World{Seed: seed}}, repo.NewRand(seed)
+	w, r := &workload{world: repo.World{Seed: seed}, app: Config.App}, repo.NewRand(seed)
 	for w.total < records {
 		size := min(math.Round(45*math.Exp(2.9*math.Sqrt2*math.Erfinv(2*r.Float()-1))), 60_000)
 		w.world.Sizes, w.total = append(w.world.Sizes, uint32(size)), w.total+int64(size)
@@ -143,7 +144,7 @@ func (w *workload) firstLoad(i int) firstLoad {
 				}
 			}
 		}}
-		return Config.App.Apply(context.Background(), &change, (*atmirror.Batch)(engineapp.NewBatch(draft, space, nil)))
+		return w.app.Apply(context.Background(), &change, (*atmirror.Batch)(engineapp.NewBatch(draft, space, nil)))
 	}
 }
 
@@ -155,7 +156,7 @@ func (nowhere) Writes() (*store.Writes, error) { return store.Shard(0).NewWrites
 
 // cpuWithoutAStore returns the microseconds that a record takes before anything is sorted or written.
 func (w *workload) cpuWithoutAStore(b *testing.B) float64 {
-	trial, before := &workload{world: w.world}, measure(b)
+	trial, before := &workload{world: w.world, app: w.app}, measure(b)
 	require.NoError(b, trial.load(min(w.total, 3e6), func(_ int, _ string, load firstLoad) error {
 		draft, packer, packs := store.NewDraft(0, 1, nowhere{}), store.NewPacker(1, version.Newest), store.Shard(0).NewWrites()
 		defer draft.Close()
