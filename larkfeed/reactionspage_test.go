@@ -44,7 +44,7 @@ func TestPageShowsWhoReacted(t *testing.T) {
 	}
 
 	b.Open(front.URL + "/larkfeed/#latest")
-	b.Click(".post .likes")
+	b.Click(".post:last-child .likes")
 	shows("Likes 30", 25, bob.DID+"\nliked this")
 	require.Equal(t, "hello", b.Eval("view.querySelector('.post .text').innerText"))
 	b.Click(".more button")
