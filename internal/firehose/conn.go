@@ -62,6 +62,9 @@ func (e *Endpoint) stream(ctx context.Context, cursor atp.Seq, r reader) error {
 	if err != nil {
 		return handshakeError{err}
 	}
+	if l, isLive := r.(*live); isLive {
+		sock.caughtUp = l.src.wakeReaders
+	}
 	r.opened(time.Now())
 	wg.Go(func() {
 		cancel(e.watch(ctx, ws, r))

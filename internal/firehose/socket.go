@@ -16,6 +16,9 @@ type socket struct {
 	time *timing
 	// open is false during the handshake, whose deadline is the dialer's.
 	open bool
+	// caughtUp, if set, is called before each pause, and has a busy stream read on the beat.
+	caughtUp func()
+	beat     beat
 
 	readAt   time.Time
 	drained  bool // the last read left nothing behind
@@ -24,17 +27,35 @@ type socket struct {
 }
 
 func (c *socket) Read(p []byte) (int, error) {
+	if c.open && c.drained {
+		c.pause()
+	}
+	if b := &c.beat; len(b.unread) > 0 {
+		n := copy(p, b.unread)
+		b.unread = b.unread[n:]
+		return n, nil
+	} else if b.err != nil {
+		return 0, b.err
+	}
 	if c.open {
-		if c.drained {
-			c.gather()
-		}
 		if err := c.SetReadDeadline(time.Now().Add(c.time.dead)); err != nil {
 			return 0, err
 		}
 	}
 	n, err := c.Conn.Read(p)
-	c.readAt, c.drained, c.bytes = time.Now(), n < len(p), c.bytes+n
+	c.readAt, c.drained, c.bytes, c.beat.bytes = time.Now(), n < len(p), c.bytes+n, c.beat.bytes+n
 	return n, err
+}
+
+// pause comes once all that had arrived has been passed on.
+func (c *socket) pause() {
+	if c.drained = false; c.caughtUp != nil {
+		if c.caughtUp(); c.beat.busy(c.time, time.Now()) {
+			c.readAhead()
+			return
+		}
+	}
+	c.gather()
 }
 
 // gather lets frames pile up in the kernel, unless they come fast enough to fill reads anyway.

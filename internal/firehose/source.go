@@ -65,7 +65,9 @@ type Config struct {
 type timing struct {
 	tick     time.Duration // housekeeping
 	gather   time.Duration // pause after a short read, so that one read brings many frames
-	round    time.Duration // the least time between wake-ups of a subscription
+	round    time.Duration // the longest that a frame which has been read waits for its subscription to be woken
+	beat     time.Duration // between reads of a busy stream; a multiple of the time between entries
+	ahead    time.Duration // how long before the entries close, which leaves time for the checks
 	progress time.Duration // between empty batches; also how long a cursor may be ahead of the ring
 	settle   time.Duration // for the echo to come, or for a falling seq to recover
 	quiet    time.Duration // without frames before the first checking reconnect
@@ -85,6 +87,7 @@ type timing struct {
 
 var defaultTiming = timing{
 	tick: 100 * time.Millisecond, gather: 2 * time.Millisecond, round: 10 * time.Millisecond, progress: time.Second,
+	beat: 40 * time.Millisecond, ahead: 10 * time.Millisecond,
 	settle: 3 * time.Second, quiet: 3 * time.Second, maxQuiet: time.Minute,
 	ping: 5 * time.Second, dead: 15 * time.Second,
 	retry: 50 * time.Millisecond, maxRetry: 3 * time.Second,
@@ -137,7 +140,7 @@ type Source struct {
 	dialOnce sync.Once
 	// keep says, for each shard, whether the live reader should copy its frames.
 	keep []atomic.Bool
-	// wanted wakes the catch-up connection, and arrived wakes wakeReaders.
+	// wanted wakes the catch-up connection, and arrived wakes wakeOverdue.
 	wanted, arrived syncx.Signal
 	// served counts the subscriptions of other nodes.
 	served atomic.Int32
@@ -196,7 +199,7 @@ func (s *Source) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { (&live{src: s}).run(ctx) })
 	wg.Go(func() { (&catchUp{src: s}).run(ctx) })
-	wg.Go(func() { s.wakeReaders(ctx) })
+	wg.Go(func() { s.wakeOverdue(ctx) })
 	for syncx.Sleep(ctx, s.time.tick) {
 		s.tend(time.Now())
 	}
@@ -305,15 +308,18 @@ func (s *Source) markUnreadLocked(sub *Subscription) {
 	}
 }
 
-// wakeReaders wakes subscriptions in rounds: at once on a slow stream, and for
-// many frames at a time on a busy one. A wake-up costs more than reading a frame.
-func (s *Source) wakeReaders(ctx context.Context) {
+// wakeOverdue is for a connection that does not catch up. A wake-up costs more than reading a frame, so it is for many at a time.
+func (s *Source) wakeOverdue(ctx context.Context) {
 	for s.arrived.Wait(ctx) {
-		s.mu.Lock()
-		s.wakeReadersLocked()
-		s.mu.Unlock()
 		time.Sleep(s.round())
+		s.wakeReaders()
 	}
+}
+
+func (s *Source) wakeReaders() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wakeReadersLocked()
 }
 
 // round grows with the number of sources, up to four times. Each source wakes

@@ -134,7 +134,7 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 		}
 		l.awaitExport(l.ctx)
 		l.awaitDate(ev.Rev)
-		if i == 0 && ev.Kind == verify.KindCommit {
+		if i == len(batch.Frames)-1 && ev.Kind == verify.KindCommit { // It has waited least for the beat.
 			l.env.Pacer.Arrived(s.source.Origin, clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
 		}
 		weight := int64(len(f.Data))
