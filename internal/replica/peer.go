@@ -170,6 +170,13 @@ func (box *outbox) take() (messages []message, more bool) {
 	return messages, len(box.messages) > 0
 }
 
+// mayWait reports whether the next batch is small, and has nothing that a read waits for.
+func (box *outbox) mayWait() bool {
+	box.mu.Lock()
+	defer box.mu.Unlock()
+	return 0 < box.bytes && box.bytes < batchBytes/4 && !slices.ContainsFunc(box.messages, func(m message) bool { return m.GetType() == msgTerms })
+}
+
 func (box *outbox) discard() {
 	box.mu.Lock()
 	defer box.mu.Unlock()
@@ -179,15 +186,22 @@ func (box *outbox) discard() {
 // run sends one lane's batches. On the control lane, a wake-up with nothing queued is a ping.
 func (p *peer) run(lane Lane) {
 	h, box := p.host, &p.lanes[lane]
+	// While many groups speak at the same moments, the first message waits for the others.
+	crowded, sentAt := false, time.Time{}
 	for {
 		select {
 		case <-box.wake:
 		case <-h.ctx.Done():
 			return
 		}
+		if crowded && box.mayWait() && (lane != LaneControl || !p.probes.wanted.Load()) {
+			time.Sleep(h.pause())
+			box.wake.Lower()
+		}
 		messages, more := box.take()
-		// Someone waits for each probe, and they merge by themselves.
-		gather := slices.ContainsFunc(messages, func(m message) bool { return m.GetType() != msgTerms })
+		if len(messages) > 0 {
+			crowded, sentAt = len(messages) > 2 || time.Since(sentAt) < h.pause(), time.Now()
+		}
 		if lane == LaneControl {
 			messages = p.withProbe(messages)
 		} else if len(messages) == 0 {
@@ -208,9 +222,6 @@ func (p *peer) run(lane Lane) {
 			box.discard()
 		case more:
 			box.wake.Raise()
-		case gather:
-			// The first message after a lull goes at once; under load, many groups share a batch.
-			time.Sleep(h.pause())
 		}
 	}
 }

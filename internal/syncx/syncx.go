@@ -40,6 +40,14 @@ func (s Signal) Raise() {
 	}
 }
 
+// Lower forgets a wake-up that has not been seen.
+func (s Signal) Lower() {
+	select {
+	case <-s:
+	default:
+	}
+}
+
 // Wait reports whether the signal was raised before ctx ended.
 func (s Signal) Wait(ctx context.Context) bool {
 	select {

@@ -47,7 +47,7 @@ type Options struct {
 	SegmentBytes int64
 	// MaxEntries, if not 0, is a second limit beside Limits.Kept. It bounds memory and start-up when entries are small.
 	MaxEntries int
-	// Pause is the least time from the start of one sync to the next, which lets small writes gather.
+	// Pause is how long a small write waits for others, while many groups write at the same moments.
 	Pause time.Duration
 	// HasExtent says that Open has succeeded here since format 2, so that a missing extent is damage.
 	HasExtent bool
@@ -200,7 +200,11 @@ func (l *Log) enqueue(w write) {
 func (l *Log) run() {
 	defer close(l.closed)
 	var writes []write
+	crowded, last := false, time.Time{}
 	for range l.wake {
+		if crowded {
+			l.gather()
+		}
 		l.mu.Lock()
 		writes, l.queue = l.queue, writes[:0]
 		trimTo, toShred, closing := l.trimTo, l.toShred, l.closing
@@ -225,7 +229,19 @@ func (l *Log) run() {
 			l.endShredding()
 		}
 		l.busy.Store(0)
-		time.Sleep(l.opts.Pause - time.Since(began))
+		if len(writes) > 0 {
+			crowded, last = len(writes) > 1 || waited.Sub(last) < l.opts.Pause, began
+		}
+	}
+}
+
+// gather lets other groups' writes join a few small ones.
+func (l *Log) gather() {
+	l.mu.Lock()
+	waited := time.Since(l.queued)
+	l.mu.Unlock()
+	if l.backlog.Load() < bufferBytes {
+		time.Sleep(l.opts.Pause - waited)
 	}
 }
 
