@@ -34,7 +34,8 @@ func (p *Pool) newLink(key linkKey) (l *link, err error) {
 	l = &link{linkKey: key, pool: p}
 	l.conn, err = grpc.NewClient("passthrough:///"+key.addr,
 		grpc.WithContextDialer(l.dial),
-		grpc.WithTransportCredentials(handshaker{credentials.NewTLS(p.tls), l}),
+		grpc.WithTransportCredentials(handshaker{newCredentials(p.tls), l}),
+		grpc.WithWriteBufferSize(writeBufferBytes), grpc.WithReadBufferSize(0),
 		grpc.WithDisableServiceConfig(), grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window),
 		grpc.WithConnectParams(grpc.ConnectParams{

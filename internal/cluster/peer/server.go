@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 )
 
@@ -46,7 +45,8 @@ func (s *Service) Serve(l net.Listener, conf *tls.Config) (stop func()) {
 	s.Handle(pingMethod, func(context.Context, Header, []byte) ([]byte, error) { return nil, nil })
 	s.desc.ServiceName = service
 	server := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(conf)),
+		grpc.Creds(newCredentials(conf)),
+		grpc.WriteBufferSize(writeBufferBytes), grpc.ReadBufferSize(0),
 		grpc.ForceServerCodecV2(rawCodec{}),
 		grpc.MaxRecvMsgSize(MaxMessage), grpc.MaxSendMsgSize(MaxMessage),
 		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
