@@ -33,7 +33,8 @@ type timers struct {
 	giveUpAt      int64  // when an unfit leader stops waiting for its successor to catch up, or 0
 	lastResort    uint64 // the term that this node was asked to lead although it was unfit
 
-	pinsAtStart *pins // when the role or the term last changed
+	earlyPreVote *pb.Message // the last one since the leader spoke
+	pinsAtStart  *pins       // when the role or the term last changed
 }
 
 func (g *group) leading() bool { return g.role == raft.StateLeader }
@@ -131,7 +132,7 @@ func (g *group) followers() map[uint64]tracker.Progress {
 
 func (g *group) heardLeader(m *pb.Message) {
 	if m.GetTerm() >= g.hard.Term {
-		g.leaderAt, g.leaderBoot = g.host.now(), g.host.peer(m.GetFrom()).boot.Load()
+		g.leaderAt, g.leaderBoot, g.earlyPreVote = g.host.now(), g.host.peer(m.GetFrom()).boot.Load(), nil
 	}
 }
 
@@ -145,6 +146,17 @@ func (g *group) forgetLeader() {
 	must(g.node.ForgetLeader())
 	g.advance()
 	g.scheduleCampaign(wait)
+}
+
+// heedRefusal also answers a candidate that has met the refusal a moment sooner.
+func (g *group) heedRefusal() {
+	if g.advance(); g.doubt.hearing || !g.leaderRefuses() {
+		return
+	}
+	early := g.earlyPreVote
+	if g.forgetLeader(); early != nil {
+		g.receive(early)
+	}
 }
 
 func (g *group) leaderRefuses() bool {

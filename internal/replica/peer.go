@@ -88,6 +88,16 @@ func (p *peer) silence() int64 {
 	return silence
 }
 
+// noteRefusal starts the elections that a node's end calls for, without waiting for a tick.
+func (p *peer) noteRefusal(refused bool) {
+	if p.refusing.Swap(refused) || !refused {
+		return
+	}
+	for _, g := range p.host.allGroups() {
+		g.call(g.heedRefusal)
+	}
+}
+
 // Ping has a node contacted at once. Call it when a connection from that node has broken.
 func (h *Host) Ping(node uint64) {
 	if p, known := h.peers.Load(node); known {
@@ -214,7 +224,7 @@ func (p *peer) run(lane Lane) {
 		clear(messages)
 		err := h.cfg.Transport.Send(h.ctx, p.id, lane, batch)
 		if lane == LaneControl {
-			p.refusing.Store(errors.Is(err, syscall.ECONNREFUSED) && p.boot.Load() != 0)
+			p.noteRefusal(errors.Is(err, syscall.ECONNREFUSED) && p.boot.Load() != 0)
 		}
 		switch {
 		case err != nil:

@@ -49,6 +49,8 @@ func (g *group) receive(m *pb.Message) {
 		}
 		if m.GetFrom() == g.leader || g.leaderRefuses() {
 			g.forgetLeader() // It has stepped down, or ended.
+		} else if kind == pb.MsgPreVote {
+			g.earlyPreVote = m
 		}
 	case pb.MsgTimeoutNow:
 		if !g.mayLead() {
