@@ -83,7 +83,7 @@ func (n *Node) watchWork() {
 		settlesAt = map[*shard.Leader]time.Time{}
 		for _, found := range n.leaders.Range {
 			l := found.(*shard.Leader)
-			wait := max(0, now.Sub(cmp.Or(l.Oldest(), now)))
+			wait := l.OwnDelay()
 			settlesAt[l] = cmp.Or(before[l], now.Add(settleTime))
 			if left := settlesAt[l].Sub(now); left <= 0 || left < settleTime-time.Second && wait > 0 && wait < workPoll {
 				waits, settlesAt[l] = append(waits, wait), now

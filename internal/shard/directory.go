@@ -40,7 +40,8 @@ type directoryState struct {
 
 	gapAt, vouchedFrom, vouchedUntil moment
 	polledAt                         moment
-	awaited                          moment // the start of the lead, or the last gap since
+	awaited                          moment                    // the start of the lead, or the last gap since
+	heldUntil                        atomic.Pointer[time.Time] // the last moment at which work waited in awaitExport
 	jumpRepos                        atomic.Uint32
 	streamsLag                       atomic.Bool // some stream was not current at streamsSeenAt
 	streamsSeenAt                    moment

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -134,7 +135,18 @@ func (l *Leader) awaitExport(ctx context.Context) {
 		if l.wantExport(d.gapAt.get()); !syncx.Sleep(ctx, gapPoll) {
 			return
 		}
+		d.heldUntil.Store(new(time.Now()))
 	}
+}
+
+// OwnDelay is how long the oldest event in hand has waited for this node. A wait for the export would be the same on any other.
+func (l *Leader) OwnDelay() time.Duration {
+	now := time.Now()
+	delay := now.Sub(cmp.Or(l.Oldest(), now))
+	if held := l.directory.heldUntil.Load(); held != nil {
+		delay = min(delay, now.Sub(*held))
+	}
+	return max(0, delay)
 }
 
 func (d *directoryState) awaitsExport(now actor.Time, chosen bool) bool {
