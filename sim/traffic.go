@@ -24,7 +24,11 @@ func (n *Network) play(ctx context.Context, start time.Time) error {
 	}
 	ctx, cancel := syncx.Within(ctx, n.ctx)
 	defer cancel()
-	n.directory.keepBusy(ctx)
+	if n.cfg.Directory.StaysBusy {
+		n.directory.keepBusy(n.ctx)
+	} else {
+		n.directory.keepBusy(ctx)
+	}
 	if len(n.remotes) > 0 {
 		return n.playRemotely(ctx, start)
 	}
