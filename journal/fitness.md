@@ -59,3 +59,12 @@ The drill's `gray`, with each fault cut to 15 s, five nodes at 15,000 commits/s 
 | The same for the reader | | 1 s | 2.5 s | 3.2 s |
 
 No window's p99 was over 1.5 s, so the two near misses are a few repos each. In a rehearsal such repos needed a host whose budget had just changed its owner. The slowest consumer was 4.1 s behind with no fault at all.
+
+## Two false verdicts
+
+`TestOutageSeeds` failed 9 of 70 runs of its seed 4, as a sound node handed its leads over in the middle of a gap.
+
+| Cause | Change | Failures after it |
+|---|---|---|
+| Commits that waited for the directory's export counted as applied late | That wait is left out | 2 of 60 |
+| Starting a segment of the log and trimming it take up to 13 syncs in a row. At 40 ms each, that looked like one write that had waited 0.7 s. | The wait starts again after each such step | 0 of 40 |

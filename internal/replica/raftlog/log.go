@@ -89,6 +89,7 @@ type Log struct {
 	bytes   atomic.Int64 // in all segments
 	backlog atomic.Int64 // entry bytes queued and not yet synced
 	busy    atomic.Int64 // since when the current round of writing has been waited for, in Unix nanoseconds; 0 between rounds
+	tidied  int64        // when the last chore ended, likewise
 	backed  atomic.Bool  // see SetBackedUp
 
 	mu      sync.Mutex
@@ -178,12 +179,19 @@ func (l *Log) Bytes() int64 { return l.bytes.Load() }
 // Backlog is the size of the entries that wait to be synced.
 func (l *Log) Backlog() int64 { return l.backlog.Load() }
 
-// Stalled is how long the oldest write that is not synced has waited so far.
+// Stalled is how long the oldest write that is not synced has waited so far, since the last chore at most.
 func (l *Log) Stalled() time.Duration {
 	if since := l.busy.Load(); since != 0 {
 		return clock.Steady(time.Now()).Sub(time.Unix(0, since))
 	}
 	return 0
+}
+
+// choreDone follows each step of starting or deleting a segment. Those take a dozen syncs in a row,
+// which must not look like one wait for a slow disk.
+func (l *Log) choreDone() {
+	l.tidied = clock.Steady(time.Now()).UnixNano()
+	l.busy.Store(l.tidied)
 }
 
 func (l *Log) enqueue(w write) {
@@ -215,7 +223,7 @@ func (l *Log) run() {
 		if len(writes) == 0 {
 			waited = began
 		}
-		l.busy.Store(clock.Steady(waited).UnixNano())
+		l.busy.Store(max(clock.Steady(waited).UnixNano(), l.tidied))
 		l.commit(writes)
 		clear(writes)
 		if closing {

@@ -59,6 +59,7 @@ func (l *Log) path(number uint32, suffix string) string {
 
 // rotate seals the active segment, which is synced, and begins the next.
 func (l *Log) rotate() error {
+	l.choreDone()
 	if err := l.out.Close(); err != nil {
 		return err
 	}
@@ -68,9 +69,11 @@ func (l *Log) rotate() error {
 	if err := l.begin(l.active.number + 1); err != nil {
 		return err
 	}
+	l.choreDone()
 	if err := l.syncStart(); err != nil {
 		return err
 	}
+	defer l.choreDone()
 	return l.recordExtent(true)
 }
 

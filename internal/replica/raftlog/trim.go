@@ -69,6 +69,8 @@ func (l *Log) trim(limits Limits) {
 	if n == 0 {
 		return
 	}
+	l.choreDone()
+	defer l.choreDone()
 	l.putStates()
 	l.sync()
 	l.extent.first = max(l.extent.first, l.sealed[n-1].number+1)
