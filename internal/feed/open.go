@@ -121,10 +121,14 @@ func (op *opener) run(ready func()) {
 	}
 }
 
-// refuse waits a little for the other shards, so that each sees the cursor, and the error names all that refuse it.
+// refuse waits a little for the other shards, so that the error names all that refuse it.
 func (op *opener) refuse(first answer) {
 	lost := &LostError{first.err, []int{first.feed.shard}, op.sub.service.node.Shards()}
-	for timeout := time.After(lastAckTimeout); op.waiting > 0; op.waiting-- {
+	patience := openPatience
+	if op.opening.FromNow { // A shard that has not seen the cursor would let it begin now once more.
+		patience = lastAckTimeout
+	}
+	for timeout := time.After(patience); op.waiting > 0; op.waiting-- {
 		select {
 		case a := <-op.answers:
 			if isLoss(a.err) {
