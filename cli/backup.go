@@ -67,7 +67,10 @@ func (c *backupCmd) Run(ctx context.Context, out io.Writer, logs logOutput) erro
 	if err = c.copyTo(ctx, f, logs, bases); err == nil {
 		err = f.Sync()
 	}
-	if err != nil {
+	if errors.Is(err, backup.ErrVersionRaised) && os.Remove(f.Name()) == nil && f.Close() == nil { // It rises once for each upgrade.
+		fmt.Fprintln(logs, "The cluster's version has been raised, so the backup begins again.")
+		return c.Run(ctx, out, logs)
+	} else if err != nil {
 		return errors.Join(err, os.Remove(f.Name()))
 	}
 	if err := c.name(f.Name()); err != nil {

@@ -54,6 +54,9 @@ type Info struct {
 	formatNow func() int // while a running cluster is copied, whose version may rise
 }
 
+// ErrVersionRaised ends a file whose start names a lower format than its later shards may have.
+var ErrVersionRaised = errors.New("the cluster's version was raised during the backup: begin it again")
+
 // Reference names a backup by its checksum. The rest helps a person to find it.
 type Reference struct {
 	Sum   string    `json:"sum"`
@@ -151,6 +154,10 @@ func (b *frames) frame() (kind byte, body []byte, err error) {
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		err = errors.New("the backup is cut short")
+	} else if err == nil && head[0] == frameFailed {
+		if err = ErrVersionRaised; string(b.buf) != err.Error() {
+			err = fmt.Errorf("the backup is cut short: %.500q", b.buf)
+		}
 	}
 	return head[0], b.buf, err
 }
@@ -169,8 +176,6 @@ func (b *frames) Read(p []byte) (int, error) {
 			b.end = errAgain
 		case kind == frameShardEnd:
 			b.end = io.EOF
-		case kind == frameFailed:
-			b.end = fmt.Errorf("the backup is cut short: %.500q", body)
 		default:
 			b.end = damaged("a frame is of an unknown kind")
 		}

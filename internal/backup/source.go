@@ -177,7 +177,7 @@ func write(ctx context.Context, w io.Writer, info Info, log *slog.Logger, export
 		}
 	}
 	if info.formatNow != nil && info.formatNow() != info.DataFormat {
-		return out.fail(errors.New("the cluster's version was raised during the backup: begin it again"))
+		return out.fail(ErrVersionRaised)
 	}
 	return out.finish()
 }
