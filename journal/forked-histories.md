@@ -70,3 +70,11 @@ On the whole network a shard meets a new account every few seconds, so nearly ev
 | **The refusal names the shards** (kept) | An old program stops or starts again, as before. A new one deletes those DIDs, and says so in its cursor. |
 
 The refusal brings no ready cursor, since a slow shard can refuse after the others have delivered. The sink reads all its DIDs once to find them, and its other workers wait meanwhile.
+
+We could not lose just one shard, since shards that are placed on neighbouring nodes share copies. In `scenarios/lostshard` the others' greatest lag was 2.31, 2.01 and 3.36 s on 9 nodes, and 1.23, 1.09 and 1.24 s on 33.
+The refusal first waited 2 s to hear from every shard, and the sound shards' changes waited with it. It now waits 0.5 s, and a slower shard costs another round.
+With 29,900 dead hosts, on two cores and at 50 commits/s, 13 empty shards were whole after 70 s, of which 60 are the wait for the dead hosts that they own.
+
+## Not built
+
+A disk with a damaged `MANIFEST` still cannot be salvaged. The sequence numbers of ingested tables and the bounds of excised ones are only there, so a store that was rebuilt from its tables could show deleted rows. It would take a second copy of that file.

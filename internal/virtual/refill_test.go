@@ -26,8 +26,8 @@ type refillStory struct {
 }
 
 var refillStories = []refillStory{
-	{faults: []string{"unlisted"}},
 	{faults: []string{"host-down"}, waitsFor: "hosts have yet to be listed", lasts: 11 * time.Minute, ends: mend},
+	{faults: []string{"unlisted"}},
 	{faults: []string{"host-down"}, waitsFor: "hosts have yet to be listed", lasts: 20 * time.Second, ends: acceptPartial},
 	{faults: []string{"account-503"}, backup: true, waitsFor: "repos have yet to be fetched", lasts: 20 * time.Second, ends: mend},
 	{faults: []string{"unlisted", "relay-list-500"}, waitsFor: "relay's list of repos", lasts: 20 * time.Second, ends: mend},
@@ -46,7 +46,9 @@ func acceptPartial(a *archived) bool {
 	return true
 }
 
-func TestRefills(t *testing.T) { playSeeds(t, "TestRefillChild", len(refillStories)) }
+func TestRefills(t *testing.T) {
+	playSeeds(t, "TestRefillChild", pick(testing.Short(), 3, len(refillStories))) // The last two seeds take minutes.
+}
 
 func TestRefillChild(t *testing.T) {
 	withBucket(t, func(a *archived) {
