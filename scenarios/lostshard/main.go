@@ -106,7 +106,9 @@ func run(dir string) error {
 	whole := time.Since(ordered)
 	syncx.Sleep(ctx, 10*time.Second) // Replicas are still being rebuilt.
 	stop()
-	<-played
+	if err := <-played; !errors.Is(err, context.Canceled) {
+		return fmt.Errorf("the traffic ended early: %w", err)
+	}
 	if err := await(ctx, "the consumer", func() error { return c.compare(world) }); err != nil {
 		return err
 	}
