@@ -33,6 +33,7 @@ type Stack struct {
 	published uint64
 	backups   uint64
 	cuts      cuts
+	known     knownRows
 }
 
 // Restack returns the stack for a new leader, and closes its predecessor's open layer in w. The store must show
@@ -49,6 +50,7 @@ func Restack(db *pebble.DB, w *Writes, now actor.Time) (*Stack, error) {
 		return nil, err
 	}
 	binary.BigEndian.PutUint64(s.mark[:], rand.Uint64()) //nolint:gosec // It need only differ.
+	s.known.setHead(r.list.layerHead)
 	switch {
 	case used: // It stays as it is, so that the lead waits for no reading, and begins even if a row is damaged.
 		s.open.bytes, s.open.since = openBytes/2, now.Add(-openFor) // Neither is stored.
@@ -98,6 +100,9 @@ func (s *Stack) bundle(w *Writes, r row) (size int) {
 		w.bundle.out, s.bundles = append(make([]byte, 0, 256), s.mark[:]...), append(s.bundles, w.bundle)
 	}
 	w.bundle.add(&r, appKind(r.key) == kindIndex)
+	if appKind(r.key) == kindPrivate {
+		s.known.put(r)
+	}
 	s.open.apps |= appBit(appOf(r.key)) & purgeBit
 	return size + len(r.key) + len(r.value)
 }
@@ -171,7 +176,9 @@ func (s *Stack) publish(w *Writes, l Layer) {
 }
 
 func (s *Stack) putHead(w *Writes) {
-	w.putHead(layerHead{s.open.id, s.published, s.backups, s.cuts})
+	head := layerHead{s.open.id, s.published, s.backups, s.cuts}
+	w.putHead(head)
+	s.known.setHead(head)
 }
 
 // unplacedKey appends the key that a row has in a change, before Add puts it in a bundle.

@@ -23,6 +23,12 @@ func (d *draftAhead) Earlier(k []byte, stages []store.Layer) (_ []byte, err erro
 	if d.base.Rev == 0 && len(stages) == 0 {
 		return nil, nil // No app has seen the repo.
 	}
+	stack := d.shard.Log.Stack()
+	if len(stages) == 0 && d.rows == nil {
+		if value, known := stack.Private(d.shard.View, k); known {
+			return value, nil
+		}
+	}
 	if d.shown < len(stages) {
 		if err := d.storeAhead(); err != nil {
 			return nil, err
@@ -34,6 +40,7 @@ func (d *draftAhead) Earlier(k []byte, stages []store.Layer) (_ []byte, err erro
 		if d.rows, err = d.shard.View.OpenAppRows(); err != nil {
 			return nil, err
 		}
+		stack.Learn(d.rows)
 	}
 	if d.paced {
 		defer d.closeRows() // A large change would hold on to the store's memtables for minutes.

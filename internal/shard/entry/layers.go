@@ -24,6 +24,9 @@ func (l *Log) Restack(db *pebble.DB) error {
 	return err
 }
 
+// Stack is for reading. It is written through an [Entry].
+func (l *Log) Stack() *store.Stack { return l.stack }
+
 // CloseStaleLayer keeps a quiet shard's deletions from waiting in the open layer for good.
 func (l *Log) CloseStaleLayer() {
 	now, stale := actor.At(time.Now()), false
