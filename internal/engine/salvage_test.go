@@ -26,7 +26,7 @@ import (
 
 // salvageDespite flips a bit in the block that a seek of each key reads, and makes a salvage.
 // The node's disk is full, so that its shards take no write, like those without a majority.
-// Chance decides whether the first shard's last block runs on into the second shard's acks, so spilt tells.
+// Chance decides whether the first shard's last block runs on into the second shard's acks or stages, so spilt tells.
 func (w *world) salvageDespite(keys ...string) (file []byte, loss backup.Loss, spilt bool) {
 	disk := &nearlyFull{FS: vfs.Default}
 	defer disk.full.Store(false)
@@ -49,11 +49,11 @@ func (w *world) salvageDespite(keys ...string) (file []byte, loss backup.Loss, s
 	levels, err := w.node.db.SSTables()
 	require.NoError(w.t, err)
 	tables := levels[len(levels)-1]
-	const secondAcks = "\x00\x01A"
 	for _, key := range keys {
+		second := key[:1] + "\x01A"
 		at := slices.IndexFunc(tables, func(t pebble.SSTableInfo) bool { return string(t.Largest.UserKey) >= key })
 		unreadable := spoilBlock(w.t, filepath.Join(w.cfg.Dir, "data", tables[at].BackingSSTNum.String()+".sst"), key)
-		spilt = spilt || string(tables[at].Smallest.UserKey) < secondAcks && unreadable(secondAcks)
+		spilt = spilt || string(tables[at].Smallest.UserKey) < second && second <= string(tables[at].Largest.UserKey) && unreadable(second)
 	}
 	w.node.cache.Empty()
 	var out bytes.Buffer
@@ -116,7 +116,7 @@ func (w *world) countsAddUp() error {
 }
 
 func TestASalvageOutlastsDamageOutsideRecords(t *testing.T) {
-	const repos = 600
+	const repos, firstStages = 600, "\x40\x00"
 	for name, c := range map[string]struct {
 		keys []string // in the first shard
 		lost func(backup.Loss) bool
@@ -128,7 +128,7 @@ func TestASalvageOutlastsDamageOutsideRecords(t *testing.T) {
 		"states and names":      {[]string{"\x00\x00n\x00\x00\x00\x40", "\x00\x00sdid:plc:m"}, func(l backup.Loss) bool { return l.Holes == 1 }},
 		"header":                {[]string{"\x00\x00e"}, func(l backup.Loss) bool { return l.Forgotten > repos/3 }},
 		"latest records":        {[]string{"\x00\x00l\x00\x00\x00\x00\x00\x00\x00\x20"}, func(l backup.Loss) bool { return l.Repos > 0 }},
-		"apps' rows":            {[]string{"\x40\x00"}, func(l backup.Loss) bool { return len(l.Warnings()) == 1 && len(l.Apps) == 1 }},
+		"apps' rows":            {[]string{firstStages}, func(l backup.Loss) bool { return len(l.Warnings()) == 1 && len(l.Apps) == 1 }},
 		"change log":            {nil, func(l backup.Loss) bool { return len(l.Warnings()) == 1 && len(l.Logs) == 1 }},
 	} {
 		runHeavy(t, name, func(t *testing.T) {
@@ -151,8 +151,12 @@ func TestASalvageOutlastsDamageOutsideRecords(t *testing.T) {
 			}
 			file, loss, spilt := w.salvageDespite(c.keys...)
 			if spilt {
-				require.Equal(t, []int{0, 1}, loss.Logs)
-				loss.Logs = loss.Logs[:1]
+				both := &loss.Logs
+				if c.keys[0] == firstStages {
+					both = &loss.Apps
+				}
+				require.Equal(t, []int{0, 1}, *both)
+				*both = (*both)[:1]
 			}
 			require.True(t, c.lost(loss), "%+v", loss)
 
