@@ -91,7 +91,7 @@ func (s *Service) do(ctx context.Context, c *call) (*http.Response, error) {
 		} else if ok && time.Now().Before(until) {
 			return nil, &HTTPError{http.StatusTooManyRequests}
 		}
-		resp, err := s.send(ctx, c, u, host, trusted)
+		resp, err := s.send(ctx, c, u, asked, trusted)
 		if errors.Is(err, guard.ErrNoSocket) {
 			s.warnOfFiles()
 			syncx.Sleep(ctx, socketRetry)
@@ -162,11 +162,16 @@ func subjectOf(u *url.URL) uint32 {
 }
 
 // send makes one request under a permit, and reports how it fared.
-func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, trusted bool) (resp *http.Response, err error) {
+func (s *Service) send(ctx context.Context, c *call, u *url.URL, asked subject, trusted bool) (resp *http.Response, err error) {
+	host := asked.host
 	// The host counts from the request's arrival, so the time to connect is left out.
 	var connected atomic.Int64
 	req, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn:      func(info httptrace.GotConnInfo) { s.servers.Add(host, serverOf(info.Conn)) },
+		GotConn: func(info httptrace.GotConnInfo) {
+			if !info.Reused || !s.servers.Contains(host) { // Naming it hashes a certificate.
+				s.servers.Add(host, serverOf(info.Conn))
+			}
+		},
 		WroteRequest: func(httptrace.WroteRequestInfo) { connected.Store(int64(time.Since(clockOrigin))) },
 	}), http.MethodGet, u.String(), nil)
 	if err != nil {
@@ -187,7 +192,7 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 	if err := s.admit(ctx, c, host, routeOf(u)); err != nil {
 		return nil, err
 	}
-	c.permit.Subject = subjectOf(u)
+	c.permit.Subject = asked.hash
 	c.sent = time.Now()
 	resp, err = s.client.Do(req.WithContext(c.slot.Begin(req.Context())), trusted, c.maxBytes)
 	if err != nil {
@@ -206,7 +211,7 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, host string, tr
 		c.returnPermits()
 	case errors.Is(err, guard.ErrReusedConnection):
 		c.report(budget.Abandoned, budget.Headers{}, took)
-		return s.send(ctx, c, u, host, trusted) // With another permit.
+		return s.send(ctx, c, u, asked, trusted) // With another permit.
 	case err != nil && ctx.Err() != nil && took < slowReply:
 		c.report(budget.Abandoned, budget.Headers{}, took)
 	case err != nil:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 type phase uint8
@@ -57,6 +58,7 @@ func (d *Dispatcher) spawnNextLocked(p *pool, q *queue, l *lane) {
 	j.holdLocked(true)
 	j.timer = time.AfterFunc(slotGrace, j.park)
 	it.shard.busy.Go(func() {
+		syncx.GrowStack()
 		defer j.finish()
 		it.shard.source.Run(it.shard.ctx, j)
 	})

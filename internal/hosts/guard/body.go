@@ -21,8 +21,8 @@ var (
 	ErrTooLarge = errors.New("host's reply is over the size limit")
 )
 
-func watch(transport http.RoundTripper, req *http.Request, maxBytes int64) (*http.Response, error) {
-	ctx, cancel := context.WithCancelCause(req.Context())
+func watch(ctx context.Context, transport http.RoundTripper, req *http.Request, maxBytes int64) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
 	resp, err := transport.RoundTrip(req.WithContext(ctx))
 	if err != nil {
 		cancel(nil)

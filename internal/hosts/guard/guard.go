@@ -141,6 +141,7 @@ func (c *Client) Precheck(u *url.URL) error {
 
 // Do sends req, past the guard if trusted. Reading the body fails beyond
 // maxBytes after decompression, or when the host stalls or trickles.
+// A trace in its context must be its alone, and have neither WroteHeaders nor TLSHandshakeDone.
 func (c *Client) Do(req *http.Request, trusted bool, maxBytes int64) (*http.Response, error) {
 	transport := c.plain
 	if trusted {
@@ -148,8 +149,8 @@ func (c *Client) Do(req *http.Request, trusted bool, maxBytes int64) (*http.Resp
 	} else if req.URL.Scheme == "https" {
 		transport = c.secure
 	}
-	req, abandon := watchSetup(req)
-	resp, err := watch(transport, sendOnce(req), maxBytes)
+	ctx, abandon := newAttempt(req)
+	resp, err := watch(ctx, transport, req, maxBytes)
 	if err != nil {
 		abandon()
 	}

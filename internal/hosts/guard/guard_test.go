@@ -113,7 +113,7 @@ func (d drip) RoundTrip(req *http.Request) (*http.Response, error) {
 func TestStallsAndTricklesEndButASlowReaderIsNoFault(t *testing.T) {
 	for d, want := range map[drip]error{{time.Hour, 1 << 20}: ErrTooSlow, {time.Second, 100}: ErrTooSlow, {10 * time.Second, 64 << 10}: nil} {
 		synctest.Test(t, func(t *testing.T) {
-			resp, err := watch(d, httptest.NewRequest(http.MethodGet, "/", nil), 1<<30)
+			resp, err := watch(t.Context(), d, httptest.NewRequest(http.MethodGet, "/", nil), 1<<30)
 			require.NoError(t, err)
 			defer resp.Body.Close()
 			time.Sleep(10 * time.Minute)

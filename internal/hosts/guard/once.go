@@ -1,12 +1,9 @@
 package guard
 
 import (
-	"context"
 	"errors"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
-	"sync/atomic"
 )
 
 // ErrReusedConnection means that a request was sent on a connection that had been idle, which then broke
@@ -14,18 +11,9 @@ import (
 // http package would send it again at once, outside any rate limit.
 var ErrReusedConnection = errors.New("a reused connection broke before the reply")
 
-type sentKey struct{}
-
-// sendOnce has refuseRepeat watch over a request.
-func sendOnce(req *http.Request) *http.Request {
-	sent := new(atomic.Bool)
-	trace := &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(true) }}
-	return req.WithContext(httptrace.WithClientTrace(context.WithValue(req.Context(), sentKey{}, sent), trace))
-}
-
 // refuseRepeat names no proxy. It is a transport's Proxy because no other hook can stop an attempt before it is made.
 func refuseRepeat(req *http.Request) (*url.URL, error) {
-	if sent, ok := req.Context().Value(sentKey{}).(*atomic.Bool); ok && sent.Load() {
+	if a, ok := req.Context().Value(attemptKey{}).(*attempt); ok && a.sent.Load() {
 		return nil, ErrReusedConnection
 	}
 	return nil, nil //nolint:nilnil // This is how a transport is told to connect directly.
