@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -25,9 +24,8 @@ type directory struct {
 	url  string
 	gate gate
 
-	busy atomic.Bool // see keepBusy
-
 	mu     sync.Mutex
+	quit   func() error       // whether the stranger of keepBusy has been told to stop
 	log    []*operation       // those made since the start
 	latest map[int]*operation // by repo
 }

@@ -27,11 +27,16 @@ const (
 // keepBusy has a stranger make two operations a second, about as many as the public directory gets. Their dates show how far the export has come.
 // It does nothing if the stranger is at work already, or in a RelayServer, which has no directory.
 func (d *directory) keepBusy(ctx context.Context) {
-	if d == nil || d.busy.Swap(true) {
+	if d == nil {
 		return
 	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.quit != nil && d.quit() == nil {
+		return
+	}
+	d.quit = ctx.Err
 	go func() {
-		defer d.busy.Store(false)
 		for syncx.Sleep(ctx, 500*time.Millisecond) {
 			d.mu.Lock()
 			d.appendLocked(&operation{identity: identity{tombstoned: true}, repo: firstJunk - 1, at: time.Now()})
