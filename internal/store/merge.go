@@ -140,7 +140,7 @@ func (m *merge) put(k, value []byte) error {
 			return err
 		}
 		m.paths = append(m.paths, path)
-		f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
+		f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: writeBackBytes})
 		m.table = sstable.NewWriter(objstorageprovider.NewFileWritable(f), sstable.WriterOptions{
 			TableFormat: m.DB.TableFormat(), MergerName: sumMerger.Name, BlockSize: 8 << 10, Compression: compression(m.writer.rows, m.writer.bytes),
 		})

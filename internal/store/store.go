@@ -90,6 +90,7 @@ func Open(o Options) (*pebble.DB, error) {
 	eraser.room, brake.room = room, room
 	opts := &pebble.Options{
 		FS:                          &brakingFS{bufferedFS{rewrites}, brake, room}, // A pointer, as Ingest compares it.
+		BytesPerSync:                writeBackBytes,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		Merger:                      sumMerger,

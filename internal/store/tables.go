@@ -13,6 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// writeBackBytes is how much of a new file goes to the disk at once. The writer waits for each part before
+// the next, so less would leave a fast disk idle. More would stand longer in front of the log's syncs on a slow one.
+const writeBackBytes = 2 << 20
+
 // openTable reads a table's metadata, past every cache of the store.
 func openTable(ctx context.Context, fsys vfs.FS, path string) (*sstable.Reader, error) {
 	f, err := fsys.Open(path)
