@@ -37,12 +37,13 @@ type Draft struct {
 	ahead Ahead
 
 	draftSpace
-	small   *draftSpace    // its own, while it has borrowed a large one
-	warmed  byte           // keeps the compiler from dropping inOrder's loads
-	private map[string]int // the latest of rows for each private key
-	entries ownEntries
-	stages  []Layer
-	err     error
+	small    *draftSpace    // its own, while it has borrowed a large one
+	warmed   byte           // keeps the compiler from dropping inOrder's loads
+	private  map[string]int // the latest of rows for each private key
+	entries  ownEntries
+	repeated int // the last of rows to which a counter was added again
+	stages   []Layer
+	err      error
 }
 
 type draftSpace struct {
@@ -141,12 +142,12 @@ func (d *Draft) Add(s Space, name []byte, delta int64) {
 
 // addCounter changes the counter whose key ends the arena.
 func (d *Draft) addCounter(at int, delta int64) {
-	// Apps tend to add to one counter for many records in a row.
-	for _, r := range d.rows[max(0, len(d.rows)-2):] {
-		if r.kind == pebble.InternalKeyKindMerge && bytes.Equal(d.keyOf(r), d.arena[at:]) {
-			value := d.valueOf(r)
+	// Apps tend to add to one counter for many records in a row, among their other writes.
+	for _, i := range [...]int{d.repeated, len(d.rows) - 1, len(d.rows) - 2, len(d.rows) - 3, len(d.rows) - 4} {
+		if uint(i) < uint(len(d.rows)) && d.rows[i].kind == pebble.InternalKeyKindMerge && bytes.Equal(d.keyOf(d.rows[i]), d.arena[at:]) {
+			value := d.valueOf(d.rows[i])
 			binary.LittleEndian.PutUint64(value, binary.LittleEndian.Uint64(value)+uint64(delta))
-			d.arena = d.arena[:at]
+			d.arena, d.repeated = d.arena[:at], i
 			return
 		}
 	}

@@ -28,7 +28,7 @@ const (
 	mostInputs = 96
 	// With crowdedLayers in a shard any merge is due, and with strainedLayers backfill must wait.
 	crowdedLayers  = 76
-	strainedLayers = 112
+	strainedLayers = 132
 	// It also waits at so many layers of over quickBytes, each of which every count must read.
 	strainedLargeLayers = 24
 )
