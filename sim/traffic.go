@@ -52,7 +52,7 @@ func (n *Network) play(ctx context.Context, start time.Time) error {
 		group.Go(func() error { return n.playTraffic(ctx, start, player, players) })
 	}
 	group.Go(func() error {
-		syncx.Sleep(ctx, end.Sub(n.clock.now()))
+		n.reserveCores(ctx, start) // It lasts until the end.
 		return ctx.Err()
 	})
 	for _, f := range faults {

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 )
 
-// timedCores are left for making, sending and timing 15,000 commits a second.
-const timedCores = 3
+// coreRate is how many commits a second one core makes, sends and times, with room to spare.
+const coreRate, mostTimedCores = 5000, 3
 
 // cores holds a token for each core in use. It is one for the process, as the cores are.
 var cores atomic.Pointer[chan struct{}]
@@ -19,9 +19,14 @@ var cores atomic.Pointer[chan struct{}]
 func init() { Resize() }
 
 // Resize must be called when GOMAXPROCS has changed.
-func Resize() {
-	tokens := make(chan struct{}, max(2, runtime.GOMAXPROCS(0)-timedCores))
-	cores.Store(&tokens)
+func Resize() { Expect(0) }
+
+// Expect leaves the cores for so many commits a second, and at least one.
+func Expect(rate float64) {
+	timed := min(1+int(max(rate-1, 0)/coreRate), mostTimedCores)
+	if size, old := max(2, runtime.GOMAXPROCS(0)-timed), cores.Load(); old == nil || cap(*old) != size {
+		cores.Store(new(make(chan struct{}, size)))
+	}
 }
 
 // Busy returns the share of the spare cores that are in use.
