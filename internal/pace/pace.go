@@ -61,6 +61,7 @@ type Pacer struct {
 	ages, delays map[string]*gauge // by source
 	judgedAt     time.Time
 	behindAt     time.Time
+	awaitedAt    time.Time
 	overloadedAt time.Time
 	share, used  float64 // in cores
 	reason       string  // why bulk work last had to wait

@@ -25,6 +25,10 @@ const (
 	headroom = 2
 	// leastCores, or a sixteenth of all if that is more, lets the work in hand end within seconds.
 	leastCores = 0.5
+	// While repos that are committing wait to be loaded, their commits are later than any that a load delays.
+	// So a slow disk or a busy core then leaves this part of the cores. It lasts awaitedFor from the start of each such load.
+	awaitedPart = 0.25
+	awaitedFor  = 2 * time.Second
 	// coreBytes is what each core of the share may download in a second, and about what it can load.
 	coreBytes = 56 << 20
 	// A step of a loop over records is about a millisecond's work, and a repo of no size is startTime's.
@@ -53,6 +57,9 @@ func (p *Pacer) adjustLocked(l Lateness, elapsed time.Duration, now time.Time) {
 		share = min(share, p.used*1.1) * max(0.5, math.Pow(late, -steepness))
 	} else {
 		share = min(share*(1+growth*(1-late)), max(leastCores, p.used)*headroom)
+	}
+	if now.Sub(p.awaitedAt) < awaitedFor && l.OnTheWay <= ageNoise && l.OnTheNode <= pauseLateness {
+		share = max(share, awaitedPart*p.cores)
 	}
 	p.share = min(max(share, leastCores, p.cores/16), 2*p.cores)
 	p.cpu.setRate(p.share, now)
@@ -121,6 +128,11 @@ func (p *Pacer) Start(ctx context.Context, class actor.Class, held func() string
 	}
 	if err := p.waitWhile(ctx, p.pause); err != nil { // Thousands may be waiting, so only the first polls.
 		return err
+	}
+	if class == actor.Hot || class == actor.Busy {
+		p.mu.Lock()
+		p.awaitedAt = time.Now()
+		p.mu.Unlock()
 	}
 	return p.spend(ctx, p.cpu, startTime, func() {})
 }
