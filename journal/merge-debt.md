@@ -25,4 +25,4 @@ Three nodes of 8 cores, three alternating runs with new seeds. Each was cut off 
 - **The scenario is lost early.** In the best run the share of commits whose repo was loaded went 7, 29, 47, 60, 68, 75, 80 and 82% by tens of seconds. The first burst begins at 30 s, and until about then no shard is at its limit of layers. No policy for merges in the bursts can make that up. It takes cheaper loads, or a better order of them.
 - **Pausing only a crowded shard** was not built. Repos are spread by hash, so we expect the shards to fill together, but did not measure that.
 
-Fewer and larger layers, and making each merge once, are untried.
+[cheaper-loads.md](cheaper-loads.md) has what came next.
