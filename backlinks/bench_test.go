@@ -4,6 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"net/url"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,10 +50,13 @@ func BenchmarkReads(b *testing.B) {
 }
 
 // BenchmarkCommits times commits that replace all the links of some records, from signing until they can be read.
+// It also gives the slowest commit of another repo in the same shard.
 func BenchmarkCommits(b *testing.B) {
 	for _, size := range [][2]int{{1, 1}, {1, maxLinks}, {1, 80 * maxLinks}, {100, maxLinks}} {
 		b.Run(fmt.Sprint(size[0], "-records-of-", size[1]), func(b *testing.B) {
-			ann, n := start(b, Config.App).Account("ann"), 0
+			m := apptest.Start(b, atmirror.Config{Apps: []atmirror.AppConfig{Config}, Shards: 1})
+			ann, n := m.Account("ann"), 0
+			defer timeCommits(b, m.Account("bob"))()
 			for b.Loop() {
 				b.StopTimer()
 				writes := make([]apptest.Write, size[0])
@@ -66,5 +71,23 @@ func BenchmarkCommits(b *testing.B) {
 				ann.Commit(writes...)
 			}
 		})
+	}
+}
+
+func timeCommits(b *testing.B, account *apptest.Account) (stop func()) {
+	var stopped atomic.Bool
+	var running sync.WaitGroup
+	var slowest time.Duration
+	running.Go(func() {
+		for n := 0; !stopped.Load(); n++ {
+			began := time.Now()
+			account.Put(notes+"/self", map[string]int{"n": n})
+			slowest = max(slowest, time.Since(began))
+		}
+	})
+	return func() {
+		stopped.Store(true)
+		running.Wait()
+		b.ReportMetric(float64(slowest.Milliseconds()), "ms-for-another")
 	}
 }

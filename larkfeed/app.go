@@ -97,7 +97,7 @@ func (w *writer) record(collection, rkey string, record atmirror.Record, delta i
 func (w *writer) reaction(tag byte, rkey string, record atmirror.Record, delta int64) {
 	if uri, ok := record.Text("subject", "uri"); ok {
 		if w.key = w.postKey(w.key[:0], tag, uri); w.countsAccounts {
-			w.votes = append(w.votes, vote{postCounter(w.key), int32(delta)})
+			w.votes = append(w.votes, vote{postCounter(w.key), w.mayBePacked(uri), int32(delta)})
 			if delta > 0 {
 				w.noteRecent(postCounter(w.key), uri, parseTID(rkey))
 			}

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -14,18 +16,27 @@ import (
 
 // An account is one fan of a post however many likes it has of it, and likewise for reposts. So a repo must know which
 // counters it is in. A private key for each would be a third row for most records, so a first load packs them instead:
-// a fingerprint each, in buckets. A counter with several records or a recent one, or that a later change touches, has
+// a fingerprint each, in buckets. A counter with several records, or of a recent post or like, or that a later change touches, has
 // a private key of its own with a standing, and is in no bucket. journal/one-fan.md has the other designs.
 
 const (
 	fingerprintBytes = 8
 	bucketSize       = 64 // fingerprints, on average
+	packedAge        = 48 * time.Hour
 )
 
 // vote is a like or a repost that a change adds (+1) or removes (-1).
 type vote struct {
-	counter postCounter
-	delta   int32
+	counter     postCounter
+	mayBePacked bool
+	delta       int32
+}
+
+// mayBePacked reports whether a post's key is packedAge older than the change's revision. A repo's revision never
+// falls, so this stays true once it is. Most live likes are of newer posts, and so need no look into the buckets.
+func (w *writer) mayBePacked(uri string) bool {
+	made := atmirror.Rev(parseTID(uri[strings.LastIndexByte(uri, '/')+1:]))
+	return w.change.Rev == 0 || made.Time().Add(packedAge).Before(w.change.Rev.Time())
 }
 
 // netVotes sums the votes for each counter, in place.
@@ -53,16 +64,19 @@ func (w *writer) writeVotes() {
 		return
 	}
 	votes := netVotes(w.votes)
-	packed := w.openBuckets(len(votes))
+	packed := buckets{batch: w.batch}
+	if packed.isNew = w.change.Since == 0; packed.isNew {
+		packed.salt, packed.count, packed.read = rand.Uint64(), uint32(len(votes)/bucketSize+1), map[uint32][]byte{}
+	}
 	for i := range votes {
 		counter, delta := votes[i].counter[:], int64(votes[i].delta)
-		if _, isRecent := w.recent[votes[i].counter]; packed.isNew && delta == 1 && !isRecent {
+		if _, isRecent := w.recent[votes[i].counter]; packed.isNew && votes[i].mayBePacked && delta == 1 && !isRecent {
 			packed.add(counter)
 			w.batch.Add(counter, 1)
 			continue
 		}
 		key, s := append(append(w.key[:0], votesTag), counter...), standing{}
-		wasPacked := !packed.isNew && packed.take(counter)
+		wasPacked := !packed.isNew && votes[i].mayBePacked && packed.take(counter)
 		if wasPacked {
 			s.records = 1
 		} else if !packed.isNew {
@@ -83,7 +97,7 @@ func (w *writer) writeVotes() {
 // buckets is the packed counters of one repo. Their number is fixed when they are made, and they only shrink.
 type buckets struct {
 	batch *atmirror.Batch
-	isNew bool // the repo was in no counter before this change
+	isNew bool // this is the repo's first change, which has nothing to read
 	// salt is secret, so that nobody can choose posts that share a bucket or a fingerprint.
 	salt    uint64
 	count   uint32
@@ -91,19 +105,11 @@ type buckets struct {
 	changed map[uint32]bool
 }
 
-// openBuckets makes room for so many counters if the repo has no buckets yet.
-func (w *writer) openBuckets(counters int) *buckets {
-	b := &buckets{batch: w.batch, read: map[uint32][]byte{}, changed: map[uint32]bool{}}
-	var head []byte
-	if w.change.Since != 0 { // A first load has nothing to read.
-		head = w.batch.Get([]byte{bucketTag})
-	}
-	if b.isNew = head == nil; b.isNew {
-		b.salt, b.count = rand.Uint64(), uint32(counters/bucketSize+1)
-	} else {
+func (b *buckets) open() {
+	b.read, b.changed = map[uint32][]byte{}, map[uint32]bool{}
+	if head := b.batch.Get([]byte{bucketTag}); head != nil {
 		b.salt, b.count = binary.BigEndian.Uint64(head), binary.BigEndian.Uint32(head[8:])
 	}
-	return b
 }
 
 func bucketKey(n uint32) []byte { return binary.BigEndian.AppendUint32([]byte{bucketTag}, n) }
@@ -127,6 +133,12 @@ func (b *buckets) add(counter []byte) {
 
 // take removes a counter, and reports whether it was there.
 func (b *buckets) take(counter []byte) bool {
+	if b.read == nil {
+		b.open()
+	}
+	if b.count == 0 {
+		return false
+	}
 	n, fingerprint := b.locate(counter)
 	bucket, known := b.read[n]
 	if !known {
@@ -153,7 +165,7 @@ func (b *buckets) write(withdrawn bool) {
 	}
 	if withdrawn {
 		b.batch.Delete([]byte{bucketTag})
-	} else if b.isNew {
+	} else if b.isNew && len(b.read) > 0 {
 		b.batch.Put([]byte{bucketTag}, binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, b.salt), b.count))
 	}
 }

@@ -7,10 +7,12 @@ import (
 	"net/url"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/apptest"
+	"github.com/larkfeed/atmirror/internal/atp"
 )
 
 func TestAnAccountCountsOnceHoweverOftenItLikesOrReposts(t *testing.T) {
@@ -18,7 +20,9 @@ func TestAnAccountCountsOnceHoweverOftenItLikesOrReposts(t *testing.T) {
 	m, random := apptest.Start(t, withApp(Config)), rand.New(rand.NewPCG(1, 2))
 	uris := make([]string, 3*bucketSize)
 	for i := range uris {
-		uris[i] = postURI(alice, fmt.Sprint(i))
+		// The account's revisions rise by a millisecond from the start of 2025, so some posts come of age on the way.
+		made := time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(i-2*bucketSize)*time.Millisecond - packedAge)
+		uris[i] = postURI(alice, atp.RevAt(made, 0).String())
 	}
 	type path struct{ collection, rkey string }
 	held := map[path]string{}
