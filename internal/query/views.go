@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,8 +16,10 @@ import (
 // its readers waiting for what the shard committed long ago, so it passes them
 // on to the leader.
 const (
-	// A follower lags if a barrier takes it longer than barrierPatience, or its log has stalled. It then answers nothing for laggingFor.
+	// A follower lags if a barrier takes it longer than barrierPatience, if it takes applyPatience over what it knows
+	// to be committed, or if its log has stalled. It then answers nothing for laggingFor.
 	barrierPatience = 400 * time.Millisecond
+	applyPatience   = 100 * time.Millisecond
 	laggingFor      = 3 * time.Second
 	// A log is read with no barrier for up to barrierEvery.
 	barrierEvery = time.Second
@@ -29,7 +30,7 @@ type Views struct {
 	cluster  *cluster.Cluster
 	scrub    *scrub.Service
 	started  time.Time
-	barriers sync.Map // shard -> *barriers
+	barriers [cluster.MaxShards]barriers
 	recall   syncx.Broadcast
 }
 
@@ -44,7 +45,7 @@ func (vs *Views) Recall() { vs.recall.Fire() }
 // barriers is how a replica's last barriers went, as times since the node started.
 type barriers struct{ passed, lagsUntil atomic.Int64 }
 
-func (vs *Views) barriersOf(s int) *barriers { return syncx.LoadOrNew[barriers](&vs.barriers, s) }
+func (vs *Views) barriersOf(s int) *barriers { return &vs.barriers[s] }
 
 // ledElsewhere reports whether another node is known to lead a shard.
 func (vs *Views) ledElsewhere(s int) bool {
@@ -53,43 +54,38 @@ func (vs *Views) ledElsewhere(s int) bool {
 }
 
 // barrier waits until this replica has all that was committed before the call, or asks for the call to go to the leader.
-func (vs *Views) barrier(ctx context.Context, s int) error {
-	b, began := vs.barriersOf(s), time.Since(vs.started)
-	if vs.cluster.Replicas().Stalled() {
-		b.lagsUntil.Store(int64(began + laggingFor))
-	}
-	if int64(began) < b.lagsUntil.Load() && vs.ledElsewhere(s) {
-		return rpc.ErrRetry
-	}
-	waiting, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	defer time.AfterFunc(barrierPatience, func() {
-		for !vs.ledElsewhere(s) {
-			if !syncx.Sleep(waiting, barrierPatience) {
-				return
-			}
-		}
-		b.lagsUntil.Store(int64(time.Since(vs.started) + laggingFor))
-		giveUp()
-	}).Stop()
-	err := vs.cluster.Replicas().Confirm(waiting, uint16(s))
-	if err == nil {
-		b.passed.Store(int64(began))
-	} else if waiting.Err() != nil && ctx.Err() == nil {
-		return rpc.ErrRetry
-	}
-	return err
-}
+func (vs *Views) barrier(ctx context.Context, s int) error { return vs.barrierAll(ctx, []int{s})[0] }
 
-// barrierAll is barrier for some shards.
+// barrierAll is one barrier for some shards, with an error or nil for each.
 func (vs *Views) barrierAll(ctx context.Context, shards []int) []error {
-	errs := make([]error, len(shards))
-	var others sync.WaitGroup
-	for i := 1; i < len(shards); i++ {
-		others.Go(func() { errs[i] = vs.barrier(ctx, shards[i]) })
+	replicas, began := vs.cluster.Replicas(), time.Since(vs.started)
+	errs, asked := make([]error, len(shards)), make([]int, 0, len(shards))
+	for i, s := range shards {
+		b := vs.barriersOf(s)
+		if replicas.Stalled() {
+			b.lagsUntil.Store(int64(began + laggingFor))
+		}
+		if int64(began) < b.lagsUntil.Load() && vs.ledElsewhere(s) {
+			errs[i] = rpc.ErrRetry
+		} else {
+			asked = append(asked, s)
+		}
 	}
-	errs[0] = vs.barrier(ctx, shards[0])
-	others.Wait()
+	outcomes := replicas.ConfirmAll(ctx, asked, func(s int, behind time.Duration) error {
+		if now := time.Since(vs.started); (now-began >= barrierPatience || behind >= applyPatience) && vs.ledElsewhere(s) {
+			vs.barriersOf(s).lagsUntil.Store(int64(now + laggingFor))
+			return rpc.ErrRetry
+		}
+		return nil
+	})
+	for i, s := range shards {
+		if errs[i] != nil {
+			continue
+		}
+		if errs[i], outcomes = outcomes[0], outcomes[1:]; errs[i] == nil {
+			vs.barriersOf(s).passed.Store(int64(began))
+		}
+	}
 	return errs
 }
 

@@ -3,8 +3,8 @@ package replica
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -39,24 +39,10 @@ func (r *rounds) confirmed(rs raft.ReadState) {
 // Confirm is a linearizable barrier on any replica: when it returns, the local replica has applied
 // all that was committed before the call. It waits through elections and snapshots, until ctx ends.
 func (h *Host) Confirm(ctx context.Context, group uint16) error {
-	g, err := h.find(group)
-	if err != nil {
-		return err
-	}
-	if l := h.Lead(group); l != nil {
-		if err := l.Confirm(ctx); !errors.Is(err, ErrNotLeader) {
-			return err
-		}
-	}
-	select {
-	case <-g.joinRound().done:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-g.ctx.Done():
-		return g.gone()
-	}
+	return h.ConfirmAll(ctx, []int{int(group)}, neverGiveUp)[0]
 }
+
+func neverGiveUp(int, time.Duration) error { return nil }
 
 func (g *group) joinRound() (r *round) {
 	g.leave(func(box *mailbox) {

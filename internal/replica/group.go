@@ -156,6 +156,7 @@ func (g *group) load() error {
 	g.hard.Commit = max(g.hard.Commit, g.applied.Index)
 	g.applying, g.applier.state = g.applied.Index, state
 	g.appliedTo.Store(g.applied.Index)
+	g.applier.index.Store(state.Index)
 	g.role, g.leader, g.stale = raft.StateFollower, 0, true
 	g.node, err = raft.NewRawNode(&raft.Config{
 		ID: g.host.id, Storage: storage{g.log, g}, Applied: g.applied.Index, Logger: raftLogger,

@@ -24,7 +24,25 @@ type probes struct {
 
 type probeAnswer struct {
 	number uint64
-	terms  map[uint16]uint64
+	views  []probeView // by the group plus one, so the membership group is first
+}
+
+// probeView is a replica's term, and its commit index if it holds the Lead for that term.
+type probeView struct{ term, commit uint64 }
+
+func (a *probeAnswer) of(group uint16) probeView {
+	if i := int(group + 1); i < len(a.views) {
+		return a.views[i]
+	}
+	return probeView{}
+}
+
+func (g *group) probeView() probeView {
+	v := probeView{term: g.term.Load()}
+	if l := g.handedOut.Load(); l != nil && l.term == v.term && l.ctx.Err() == nil {
+		v.commit = g.committed.Load()
+	}
+	return v
 }
 
 // probe has the peer probed soon, and returns the lowest number that such a probe can have.
@@ -49,10 +67,11 @@ func (p *peer) withProbe(messages []message) []message {
 }
 
 func (h *Host) answerProbe(m *pb.Message) {
-	var terms []byte
+	terms := make([]byte, 0, 512)
 	for _, v := range h.groups.Range {
 		g := v.(*group)
-		terms = appendVarints(terms, uint64(g.id), g.term.Load())
+		view := g.probeView()
+		terms = appendVarints(terms, uint64(g.id), view.term, view.commit)
 	}
 	h.send(0, &pb.Message{Type: msgTerms.Enum(), To: m.From, Term: m.Term, Index: m.Index, Context: terms})
 }
@@ -61,10 +80,13 @@ func (p *peer) noteTerms(m *pb.Message) {
 	if m.GetTerm() != p.host.boot {
 		return
 	}
-	answer := &probeAnswer{number: m.GetIndex(), terms: make(map[uint16]uint64, len(m.Context)/2)}
+	answer := &probeAnswer{number: m.GetIndex(), views: make([]probeView, 0, len(m.Context)/3)}
 	for r := (wireReader{rest: m.Context}); len(r.rest) > 0; {
-		group := uint16(r.varint())
-		answer.terms[group] = r.varint()
+		i := int(uint16(r.varint()) + 1)
+		for len(answer.views) <= i {
+			answer.views = append(answer.views, probeView{})
+		}
+		answer.views[i] = probeView{r.varint(), r.varint()}
 	}
 	p.probes.answered.Store(answer)
 	if p.probes.wanted.Load() {
@@ -142,7 +164,7 @@ func (l *Lead) awaitQuorum(ctx context.Context, members members) error {
 			p := h.peer(node)
 			if asked[node] == 0 {
 				asked[node] = p.probe()
-			} else if a := p.probes.answered.Load(); a != nil && a.number >= asked[node] && a.terms[g.id] == l.term {
+			} else if a := p.probes.answered.Load(); a != nil && a.number >= asked[node] && a.of(g.id).term == l.term {
 				return true
 			} else if again {
 				p.probe()
