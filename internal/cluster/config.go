@@ -65,7 +65,8 @@ type Config struct {
 	Apps []string
 	// OnLead is as in package replica, for shards only.
 	OnLead func(shard int, lead *replica.Lead)
-	// OnWrite, OnUnreadable, Overloaded, Strain and Borrowed are as in package replica.
+	// Watcher, OnWrite, OnUnreadable, Overloaded, Strain and Borrowed are as in package replica.
+	Watcher      replica.Watcher
 	OnWrite      func(shard uint16, batch []byte)
 	OnUnreadable func(shard uint16, err error)
 	Overloaded   func() bool

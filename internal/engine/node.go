@@ -121,6 +121,7 @@ type Node struct {
 	hostStreams *hoststream.Service
 
 	views    *query.Views
+	moments  *store.Moments
 	settings *settings.Service
 	damage   *scrub.Reports
 	scrub    *scrub.Service
@@ -249,6 +250,8 @@ func (n *Node) wire() {
 	cfg, env := n.cfg, n.env
 	member := cfg.member(n.db)
 	member.OnLead, member.OnTrust, member.Overloaded = n.lead, n.noteTrust, env.Pacer.Overloaded
+	n.moments = store.NewMoments(n.db, memory.Share(256<<20, 32))
+	member.Watcher = n.moments
 	member.OnWrite = func(s uint16, batch []byte) {
 		n.identitiesOf(int(s)).Wrote(store.Shard(s), batch)
 		if cfg.OnWrite != nil {

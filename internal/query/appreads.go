@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -39,27 +40,11 @@ type appStatus struct {
 
 func refOf(a store.App) AppRef { return AppRef{a.Name, a.Version} }
 
-// appKey finds an app's ID in one shard. IDs are never reused, so one that is
-// out of date only finds nothing.
-type appKey struct {
-	app   AppRef
-	shard store.Shard
-}
-
 func (q *Service) findApp(v store.View, ref AppRef) (store.App, error) {
-	// One row is found in the newest table that has it, while a scan opens them all.
-	key := appKey{ref, v.Shard}
-	if id, known := q.appIDs.Load(key); known {
-		if a, err := v.App(id.(uint32)); err != nil || refOf(a) == ref {
-			return a, err
-		}
-		q.appIDs.Delete(key)
-	}
-	apps, err := v.Apps()
-	for _, a := range apps {
-		if refOf(a) == ref && !a.Consumer {
-			q.appIDs.Store(key, a.ID)
-			return a, err
+	apps, err := v.SharedApps()
+	for i := range apps {
+		if a := &apps[i]; a.Name == ref.Name && a.Version == ref.Version && !a.Consumer {
+			return *a, err
 		}
 	}
 	if err != nil {
@@ -88,16 +73,37 @@ func onApp[T, Resp any](q *Service, name string, usual func(T) int, fn func(stor
 	})
 }
 
+// readSums gives the shares of all the shards that it can answer for as those of the first of them. They all have one request.
 func (q *Service) readSums(ctx context.Context, shards []int, reqs []appRequest[[][]byte]) ([][]int64, []error) {
 	sums := make([][]int64, len(shards))
 	return sums, q.pass(ctx, shards, costly, func(p *pass) {
-		p.each(func(i int, v store.View) error {
-			a, err := q.completeApp(v, reqs[i].App)
-			if err == nil {
-				sums[i], err = v.Sums(a.ID, reqs[i].Arg)
+		failed := func() (n int) {
+			for _, err := range p.errs {
+				if err != nil {
+					n++
+				}
 			}
-			return err
-		})
+			return n
+		}
+		for { // A shard that fails in the middle is left out of the next try.
+			apps := make([]uint32, q.cluster.Shards())
+			p.each(func(_ int, v store.View) error {
+				a, err := q.completeApp(v, reqs[0].App)
+				if err == nil {
+					apps[v.Shard] = a.ID
+				}
+				return err
+			})
+			before := failed()
+			if before == len(shards) {
+				return
+			}
+			count := p.moment.Count(apps, reqs[0].Arg)
+			if p.each(func(_ int, v store.View) error { return count.Read(v.Shard) }); failed() == before {
+				sums[slices.Index(p.errs, nil)] = count.Sums()
+				return
+			}
+		}
 	})
 }
 

@@ -12,12 +12,13 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// pass is a linearizable read's work on one node: one barrier, one turn, and then its shards one after another.
+// pass is a linearizable read's work on one node: one barrier, one turn, one moment, and then its shards one after another.
 type pass struct {
 	q      *Service
 	ctx    context.Context
 	shards []int
-	errs   []error   // a shard that has one is passed over
+	errs   []error // a shard that has one is passed over
+	moment *store.Moment
 	turn   time.Time // since when it has had a turn, or zero
 }
 
@@ -38,6 +39,8 @@ func (q *Service) pass(ctx context.Context, shards []int, e effort, read func(*p
 	p := &pass{q: q, ctx: ctx, shards: shards, errs: q.views.barrierAll(ctx, shards)}
 	defer p.endTurn()
 	if slices.Contains(p.errs, nil) && (e == slight || p.awaitTurn(0)) {
+		p.moment = q.cfg.Moments.Take()
+		defer p.moment.Release()
 		read(p)
 	}
 	return p.errs
@@ -70,7 +73,7 @@ func (p *pass) each(fn func(i int, v store.View) error) {
 	visit := func() {
 		if i := int(next.Add(1)) - 1; i < len(p.shards) && p.errs[i] == nil {
 			if p.errs[i] = p.ctx.Err(); p.errs[i] == nil {
-				p.errs[i] = p.q.scrub.Committed(p.shards[i], func(v store.View) error { return fn(i, v) })
+				p.errs[i] = p.q.scrub.At(p.moment, p.shards[i], func(v store.View) error { return fn(i, v) })
 			}
 		}
 	}

@@ -21,7 +21,8 @@ var ErrInvalid = errors.New("invalid")
 
 // Config is what reads need of their node.
 type Config struct {
-	Views *Views
+	Views   *Views
+	Moments *store.Moments
 	// Apps are the versions that this program has.
 	Apps []AppRef
 	// Admit makes an export yield to the stream, and FavourReaders makes backfill yield to so many cheap ones.
@@ -50,7 +51,6 @@ type Service struct {
 	turns   *turns
 
 	rankings *rankings
-	appIDs   sync.Map // appKey -> the app's ID
 	versions sync.Map // app name -> chosenVersion
 }
 

@@ -67,6 +67,8 @@ type Config struct {
 	// OnWrite is told of each batch that has changed or deleted a shard's keys, just after its commit.
 	// It is not told of the snapshot that fills a shard after a batch has deleted them all.
 	OnWrite func(group uint16, batch []byte)
+	// Watcher may be nil.
+	Watcher Watcher
 	// OnUnreadable, if set, is told why a shard's rows could not be read for a snapshot. It must not block.
 	OnUnreadable func(group uint16, err error)
 	// OnOutdated is called, in a goroutine of its own, if another run of this node has taken its

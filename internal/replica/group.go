@@ -427,6 +427,7 @@ func (g *group) send(m *pb.Message) {
 }
 
 func (g *group) setReady(ready bool) {
+	g.host.serving(g.id, ready)
 	g.viewMu.Lock()
 	g.ready = ready
 	g.viewMu.Unlock()

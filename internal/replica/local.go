@@ -38,6 +38,7 @@ func (h *Host) Hold(group uint16) (guard func(fn func() error) error, err error)
 		if w.count != held {
 			return ErrNotReady
 		}
+		defer h.writing(group, nil)()
 		return fn()
 	}, nil
 }

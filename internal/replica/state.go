@@ -183,7 +183,9 @@ func rereadApplied(r pebble.Reader, group uint16) (a applied, err error) {
 func (h *Host) store(b *pebble.Batch, group uint16, a applied) {
 	must(b.Set(ownKey(group, keyState), encode(a), nil))
 	repr := b.Repr() // Commit takes a large one away.
+	done := h.writing(group, repr)
 	must(b.Commit(pebble.NoSync))
+	done()
 	h.wrote(group, repr)
 	must(b.Close())
 }

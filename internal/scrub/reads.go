@@ -33,6 +33,14 @@ func (sv *Service) Committed(s int, fn func(store.View) error) error {
 	return sv.readFailed(s, fn(store.View{Shard: store.Shard(s), Reader: snapshot}))
 }
 
+// At is Committed as of a moment.
+func (sv *Service) At(m *store.Moment, s int, fn func(store.View) error) error {
+	if !m.Shows(store.Shard(s)) || sv.cfg.Cluster.Recovered(s).Closed {
+		return rpc.ErrRetry
+	}
+	return sv.readFailed(s, fn(store.View{Shard: store.Shard(s), Reader: m}))
+}
+
 // ReadCopy runs a read of a repo's records. One that meets damage is routed
 // again: to another replica, or to this one once the repo is marked.
 func (sv *Service) ReadCopy(s int, did string, read func() error) error {
@@ -50,7 +58,9 @@ func (sv *Service) ReadCopy(s int, did string, read func() error) error {
 // readFailed reports damage outside the repos' copies, and sends the read to
 // another replica if there is one.
 func (sv *Service) readFailed(s int, err error) error {
-	if errors.Is(err, store.ErrUpgrading) {
+	if err == nil {
+		return nil
+	} else if errors.Is(err, store.ErrUpgrading) {
 		return fmt.Errorf("%w: %s", rpc.ErrRetry, err.Error())
 	} else if !store.IsDamage(err) || errors.Is(err, ErrRepairing) {
 		return err

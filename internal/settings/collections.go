@@ -30,8 +30,7 @@ func historyOf(v store.View) (history, error) {
 
 // Collections returns those that the mirror keeps, or did a moment ago. If the first shard does not answer, this node's word stands in.
 func (s *Service) Collections(ctx context.Context) collections.Filter {
-	local, stored := s.storedCollections()
-	if stored && len(local) == 0 {
+	if s.keepsAll() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
@@ -40,6 +39,18 @@ func (s *Service) Collections(ctx context.Context) collections.Filter {
 		return h.Now
 	}
 	return s.localCollections()
+}
+
+// keepsAll asks only the first shard that is ready here, since an app may want to know at each request. Orders reach the first shard first.
+func (s *Service) keepsAll() bool {
+	for shard := range s.cfg.Cluster.Shards() {
+		if s.cfg.Cluster.HasReady(shard) {
+			h, err := s.local(shard).Header()
+			return err == nil && h.Format != 0 && len(h.Collections) == 0
+		}
+	}
+	local, stored := s.storedCollections()
+	return stored && len(local) == 0
 }
 
 // localCollections returns those of the latest order that this node's shards have, or else its setting.

@@ -23,7 +23,7 @@ type AppRows struct {
 // OpenAppRows needs no snapshot.
 func (v View) OpenAppRows() (*AppRows, error) {
 	r := &AppRows{view: v}
-	if r.fail(r.readList()); r.err == nil && r.list.open == 0 && r.bounded(v.Shard.key(tagOldPublished)).First() {
+	if r.fail(r.recallList()); r.err == nil && r.list.open == 0 && r.bounded(v.Shard.key(tagOldPublished)).First() {
 		r.fail(ErrUpgrading)
 	}
 	if r.err != nil {

@@ -19,6 +19,8 @@ type disk struct {
 	db  *pebble.DB
 	fs  *memdisk.Disk
 	rng *rand.Rand
+	// around, if set, makes each commit.
+	around func(batch []byte, commit func() error) error
 }
 
 func newDisk(t testing.TB, seed uint64) *disk {
@@ -29,7 +31,7 @@ func openDisk(t testing.TB, seed uint64, fs *memdisk.Disk) *disk {
 	db, err := Open(Options{Dir: "data", FS: fs, Cache: NewCache(64 << 20), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
-	return &disk{View{0x01ff, db}, t, db, fs, rand.New(rand.NewPCG(seed, 0))}
+	return &disk{View{0x01ff, db}, t, db, fs, rand.New(rand.NewPCG(seed, 0)), nil}
 }
 
 func eachSeed(t *testing.T, seeds uint64, fn func(*testing.T, *disk)) {
@@ -44,7 +46,11 @@ func (d *disk) apply(all ...*Writes) {
 	for _, w := range all {
 		b := d.db.NewBatch()
 		require.NoError(d.t, b.SetRepr(append([]byte{}, w.Repr()...)))
-		require.NoError(d.t, b.Commit(pebble.NoSync))
+		if commit := func() error { return b.Commit(pebble.NoSync) }; d.around != nil {
+			require.NoError(d.t, d.around(w.Repr(), commit))
+		} else {
+			require.NoError(d.t, commit())
+		}
 	}
 }
 

@@ -42,7 +42,7 @@ func TestPowerLossAtEachSyncOfAMerge(t *testing.T) {
 	}))
 	db, err := Open(Options{Dir: "data", FS: watched, Cache: NewCache(8 << 20), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
-	m := newAppModel(&disk{View{before.Shard, db}, t, db, fs, before.rng})
+	m := newAppModel(&disk{View{before.Shard, db}, t, db, fs, before.rng, nil})
 	require.NoError(t, m.mergeOf(1, 4).run(t.Context(), unguarded))
 	m.mergeAll()
 	require.NoError(t, db.Flush())

@@ -1,0 +1,59 @@
+package store
+
+import (
+	"hash/maphash"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+)
+
+// effect is what one write may change of all that [Moments] remembers.
+type effect struct {
+	shard      Shard
+	outline    bool
+	counters   []uint64 // by counterHash
+	stages     []Layer  // published, with counters of their own
+	everything bool     // any counter
+}
+
+var counterSeed = maphash.MakeSeed()
+
+// counterHash leaves out the app, whose ID differs among the shards.
+func counterHash(name []byte) uint64 { return maphash.Bytes(counterSeed, name) }
+
+func (t *effect) read(batch []byte) {
+	for r := batchrepr.Read(batch); ; {
+		kind, k, value, ok, err := r.Next()
+		if must(err); !ok {
+			return
+		}
+		switch k[2] {
+		case tagOpened:
+			if kind == pebble.InternalKeyKindMerge {
+				t.noteRow(k[3+8:])
+			}
+		case tagLayers:
+			if t.outline = true; kind == pebble.InternalKeyKindSet && k[3] == listPublished {
+				t.notePublished(value)
+			}
+		case tagAppInfo:
+			t.outline = true
+		case tagApp, tagOldPublished:
+			t.everything = true
+		}
+	}
+}
+
+func (t *effect) noteRow(k []byte) {
+	if _, rest := splitApp(k); appKind(k) == kindCounter {
+		t.counters = append(t.counters, counterHash(rest[1:]))
+	}
+}
+
+// notePublished passes over a layer that was open, whose rows have been seen.
+func (t *effect) notePublished(value []byte) {
+	var l Layer
+	if (&codec{in: value}).layer(&l); l.inBlocks() {
+		t.stages = append(t.stages, l)
+	}
+}
