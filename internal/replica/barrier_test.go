@@ -11,15 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// confirmed returns a value of each group once the machine has passed one barrier for all, or nil.
-func (m *machine) confirmed(name string, groups ...int) (values []string) {
+// confirmed returns each group's value of "a" once the machine has passed one barrier for all, or nil.
+func (m *machine) confirmed(groups ...int) (values []string) {
 	ctx, cancel := context.WithTimeout(context.Background(), 100*testTick)
 	defer cancel()
 	if errors.Join(m.up().ConfirmAll(ctx, groups, neverGiveUp)...) != nil {
 		return nil
 	}
 	for _, group := range groups {
-		values = append(values, get(m.up().db, key(uint16(group), name)))
+		values = append(values, get(m.up().db, key(uint16(group), "a")))
 	}
 	return values
 }
@@ -43,11 +43,11 @@ func TestABarrierWakesNoGroupAndFailsInADeposedMinority(t *testing.T) {
 				net.set(group, "a", []byte("old"), minority[0])
 			}
 			for _, m := range minority {
-				require.Equal(t, []string{"old", "old"}, m.confirmed("a", 0, 1))
+				require.Equal(t, []string{"old", "old"}, m.confirmed(0, 1))
 			}
 			for _, m := range minority {
 				m.stopGroups(t)
-				require.NotNil(t, m.confirmed("a", 0, 1))
+				require.NotNil(t, m.confirmed(0, 1))
 			}
 			for _, m := range majority {
 				net.sever(m, minority...)
@@ -58,7 +58,7 @@ func TestABarrierWakesNoGroupAndFailsInADeposedMinority(t *testing.T) {
 			net.set(1, "a", []byte("new"), majority...)
 			for range 2 { // The others are out of reach, and then they answer with a later term.
 				for _, m := range minority {
-					require.Nil(t, m.confirmed("a", 1))
+					require.Nil(t, m.confirmed(1))
 				}
 				net.heal()
 			}
@@ -80,8 +80,8 @@ func TestABarrierFailsOnALeaderWhosePartnerHasGoneOnAlone(t *testing.T) {
 		require.NoError(t, survivor.up().Survive(t.Context(), 0, lost.up().ID(), Heir{}))
 		net.set(0, "a", []byte("new"), survivor)
 		net.heal()
-		require.Nil(t, lost.confirmed("a", 0))
-		require.Equal(t, []string{"new"}, survivor.confirmed("a", 0))
+		require.Nil(t, lost.confirmed(0))
+		require.Equal(t, []string{"new"}, survivor.confirmed(0))
 	})
 }
 
@@ -96,7 +96,7 @@ func TestABarrierFailsOnAReplicaThatWasRemovedUnawares(t *testing.T) {
 		removed.stopGroups(t)
 		net.onLeader(0, func(ctx context.Context, n *node) error { return n.Remove(ctx, 0, removed.up().ID()) })
 		net.set(0, "a", []byte("new"))
-		require.Nil(t, removed.confirmed("a", 0))
+		require.Nil(t, removed.confirmed(0))
 	})
 }
 
@@ -114,7 +114,7 @@ func TestABarrierGivesUpOnlyTheGroupThatIsSlowToApply(t *testing.T) {
 		}
 		slow, errSlow := net.add(1)[0], errors.New("slow")
 		found(t, 3, append(machines, slow)...)
-		require.NotNil(t, slow.confirmed("a", 0, 1, 2))
+		require.NotNil(t, slow.confirmed(0, 1, 2))
 		stuck.Store(true)
 		net.set(1, "a", []byte("new"))
 		require.Equal(t, []error{nil, errSlow, nil}, slow.up().ConfirmAll(t.Context(), []int{0, 1, 2}, func(_ int, behind time.Duration) error {

@@ -32,6 +32,7 @@ var plantedBugs = map[string][]plant.Edit{
 	"no heartbeat check":     {{File: "receive.go", From: "g.checkHeartbeat(m)", To: ""}},
 	"no wait for the flush":  {{File: "health.go", From: "OnlyReadGuaranteedDurable: true", To: ""}},
 	"no quorum in Confirm":   {{File: "probe.go", From: "if node == h.id {", To: "if node != 0 {"}},
+	"no wait in a barrier":   {{File: "barrier.go", From: "p.commit != 0 && p.applier.index.Load() >= p.commit {", To: "p.commit != 0 {"}},
 	"no catch-up at restart": {{File: "host.go", From: "if !g.ready {", To: "if g.status.Load().Installing {"}},
 }
 

@@ -65,6 +65,12 @@ var plantedBugs = map[string]struct {
 
 // plantedElsewhere are for the other seeded tests, which are named first.
 var plantedElsewhere = map[[2]string][]plant.Edit{
+	{"TestAudienceChild", "reads pass no barrier"}: {
+		{File: "../replica/barrier.go", From: "if b.passes(first) {", To: "if b.passes(first) || first.status.Load().Ready {"},
+	},
+	{"TestAudienceChild", "totals do not hear of commits"}: {
+		{File: "../store/totals.go", From: "range t.counters {", To: "range t.counters[:0] {"},
+	},
 	{"TestOutageChild", "a suspected loss waits for every shard"}: {
 		{File: "../shard/loss.go", From: "l.spawn(func", To: "func(wait func() error) { _ = wait() }(func"},
 	},
