@@ -87,7 +87,7 @@ func (r *AppRows) bundlesOf(l layerID) (bundles, bool) {
 		return r.readBundles(l)
 	}
 	if r.open == nil {
-		if found, ok := r.readBundles(l); ok {
+		if found, ok := r.recallOpen(l); ok {
 			r.open = &found
 		} else {
 			return found, false

@@ -11,6 +11,7 @@ import (
 type effect struct {
 	shard      Shard
 	outline    bool
+	open       bool     // the open layer
 	counters   []uint64 // by counterHash
 	stages     []Layer  // published, with counters of their own
 	everything bool     // any counter
@@ -29,8 +30,8 @@ func (t *effect) read(batch []byte) {
 		}
 		switch k[2] {
 		case tagOpened:
-			if kind == pebble.InternalKeyKindMerge {
-				t.noteRow(k[3+8:])
+			if t.open = true; kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindMerge {
+				t.everything = t.everything || bundleNumber(k[3+8:]) == 0 || eachBundled(value, t.noteRow) != nil
 			}
 		case tagLayers:
 			if t.outline = true; kind == pebble.InternalKeyKindSet && k[3] == listPublished {
@@ -44,13 +45,13 @@ func (t *effect) read(batch []byte) {
 	}
 }
 
-func (t *effect) noteRow(k []byte) {
-	if _, rest := splitApp(k); appKind(k) == kindCounter {
+func (t *effect) noteRow(r *row) {
+	if _, rest := splitApp(r.key); appKind(r.key) == kindCounter {
 		t.counters = append(t.counters, counterHash(rest[1:]))
 	}
 }
 
-// notePublished passes over a layer that was open, whose rows have been seen.
+// notePublished passes over a layer that is closed as it lies, whose rows have been seen.
 func (t *effect) notePublished(value []byte) {
 	var l Layer
 	if (&codec{in: value}).layer(&l); l.inBlocks() {

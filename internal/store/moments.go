@@ -59,6 +59,20 @@ type Moment struct {
 type outline struct {
 	list atomic.Pointer[layerList]
 	apps atomic.Pointer[[]App]
+	open atomic.Pointer[bundles]
+}
+
+// after returns what is left of the outline after a write.
+func (o *outline) after(t *effect) *outline {
+	if !t.outline && !t.open {
+		return o
+	}
+	left := new(outline)
+	if !t.outline {
+		left.list.Store(o.list.Load())
+		left.apps.Store(o.apps.Load())
+	}
+	return left
 }
 
 // Writing must precede each write to a shard that is serving, and done must follow it. A nil batch
@@ -140,12 +154,12 @@ func (ms *Moments) renewLocked(effects []*effect, afresh bool) {
 		if !afresh && s < len(last.serving) && last.serving[s] == since {
 			m.outlines[s] = last.outlines[s]
 		} else if since != 0 {
-			effects = append(effects, &effect{shard: Shard(s), outline: true, everything: true})
+			m.outlines[s], effects = new(outline), append(effects, &effect{shard: Shard(s), everything: true})
 		}
 	}
 	for _, t := range effects {
-		if t.outline && int(t.shard) < len(m.serving) && m.serving[t.shard] != 0 {
-			m.outlines[t.shard] = new(outline)
+		if m.Shows(t.shard) {
+			m.outlines[t.shard] = m.outlines[t.shard].after(t)
 		}
 	}
 	ms.totals.advance(m.number, effects, afresh)
@@ -208,20 +222,41 @@ func (r *AppRows) recallList() error {
 		if err := r.readList(); err != nil {
 			return err
 		}
-		for i := range r.list.closed {
-			if l := &r.list.closed[i]; l.inBlocks() && summaries.hasRoom() { // Otherwise the list would keep more than fit.
-				r.summary(l)
-			}
-		}
-		if r.err != nil {
-			return r.err
-		}
+		r.view.loadSummaries(r.list.closed)
 		list = new(r.list)
 		o.list.Store(list)
 	}
 	r.list = *list
 	r.list.closed = slices.Clone(list.closed)
 	return nil
+}
+
+// loadSummaries stops when their cache is full, or at a failure, which is for the read that needs that layer to meet.
+func (v View) loadSummaries(layers []Layer) {
+	r := &AppRows{view: v}
+	defer r.Close()
+	for i := range layers {
+		if l := &layers[i]; l.inBlocks() && r.err == nil && summaries.hasRoom() {
+			if loaded := r.loadSummary(l); r.err == nil {
+				l.loaded = loaded
+			}
+		}
+	}
+}
+
+// recallOpen is readBundles for the open layer, unless another reader has done that since it last grew.
+func (r *AppRows) recallOpen(l layerID) (bundles, bool) {
+	o := r.view.outline()
+	if o == nil {
+		return r.readBundles(l)
+	} else if known := o.open.Load(); known != nil {
+		return *known, true
+	}
+	found, ok := r.readBundles(l)
+	if ok && r.err == nil {
+		o.open.Store(&found)
+	}
+	return found, ok
 }
 
 func (c *summaryCache) hasRoom() bool {

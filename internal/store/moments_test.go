@@ -12,6 +12,7 @@ import (
 func (m *Moment) sums(t testing.TB, apps []uint32, names [][]byte) (sums []int64, read int) {
 	count := m.Count(apps, names)
 	for s := range apps {
+		require.True(t, m.Shows(Shard(s)))
 		read += len(count.unknown[s])
 		require.NoError(t, count.Read(Shard(s)))
 	}
@@ -105,10 +106,12 @@ func TestATotalIsReadAgainOnlyWhereItHasChanged(t *testing.T) {
 		moments := NewMoments(d.db, 1<<20)
 		m := watchedShard(*d, 0, moments, func() {})
 		watchedShard(*d, 1, moments, func() {})
+		var repo uint32
 		add := func(staged bool, names ...string) {
-			c := m.begin(1)
+			repo++ // A stage would close the open layer if that had rows of its repo.
+			c := m.begin(repo)
 			for _, name := range names {
-				c.Add(Space{1, 1}, []byte(name), 1)
+				c.Add(Space{1, repo}, []byte(name), 1)
 			}
 			if staged {
 				c.stage()
