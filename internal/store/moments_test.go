@@ -148,6 +148,13 @@ func TestATotalIsReadAgainOnlyWhereItHasChanged(t *testing.T) {
 		}
 		require.Empty(t, moments.ended)
 		requireSums(2, 2, 4)
+
+		last := m.begin(repo) // It undoes an addition in the open layer, and closes that.
+		last.Add(Space{1, repo}, []byte("b"), -1)
+		m.stack.open.bytes = openBytes
+		last.publish()
+		m.settle()
+		requireSums(2, 1, 2)
 		time.Sleep(2 * momentLasts)
 	})
 }

@@ -138,11 +138,8 @@ func (s *Stack) close(w *Writes) {
 	for _, b := range s.bundles {
 		must(eachBundled(b.out, d.addRow))
 	}
-	stored := uint32(len(s.bundles))
-	if w.bundle != nil {
-		w.bundle, stored = nil, stored-1
-	}
-	w.deleteBundles(s.open.layerID, stored)
+	w.closeBundle() // Readers learn from bundles which counters change. The stage lacks those that have come back to zero.
+	w.deleteBundles(s.open.layerID, uint32(len(s.bundles)))
 	stage := newLayerWriter(w.Shard, Layer{layerID: layerID{tagStage, s.open.id | sortedBit}, since: s.open.since}, func(k, value []byte) error {
 		w.set(k, value)
 		return nil
