@@ -41,4 +41,4 @@ Probably an account likes the same authors again and again, so a sorted block al
 
 **Wrong guess: a live like's cost is its number of reads.** It made three: the buckets' head, a bucket and its own key. Only posts that are two days older than the revision are packed now, and a revision never falls,
 so a like of a newer post makes one. The three runs then gave 328, 392 and 289 µs, which is no gain. In the profile `Draft.Get` went from 70 µs a commit to 65: the first read opens the list of layers (28 µs) and the open
-layer (20 µs), by seeks in Pebble's memtable. The rule stays for a deep store, where each read visits every layer too large for a filter; that was not measured. The cure is for the leader to keep that list between commits.
+layer (20 µs), by seeks in Pebble's memtable. The rule stays for a deep store, where each read visits every layer too large for a filter; that was not measured. The cure came afterwards: a leader's reads no longer open the layers (`store/stackreads.go`), and the app's part of a commit fell from 78 µs to 28, against 8 for version 3.
