@@ -177,7 +177,7 @@ func (r *Repo) adopt(w World, id Identity) {
 		r.FormerHosts = r.FormerHosts.with(mark(r.Host)).without(mark(id.Host))
 		r.ChangedAt = w.Now
 	}
-	moved, rekeyed := id.Host != r.Host, id.Key != r.Key
+	moved, rekeyed, first := id.Host != r.Host, id.Key != r.Key, r.Host == "" && r.Origin == Unresolved
 	if !id.Gone && (moved || rekeyed || id.Handle != r.Handle) {
 		r.TellIdentity = r.Loaded()
 	}
@@ -194,7 +194,7 @@ func (r *Repo) adopt(w World, id Identity) {
 		r.rekeyed()
 	}
 	if moved {
-		r.moved(w)
+		r.moved(w, first)
 	}
 }
 

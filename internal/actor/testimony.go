@@ -139,7 +139,8 @@ func (s *State) askHost() {
 }
 
 // moved drops what the last host has said, but for its hiding, which lasts until the new one answers.
-func (r *Repo) moved(w World) {
+// first says that the repo has had no host.
+func (r *Repo) moved(w World, first bool) {
 	r.Epoch++
 	r.Disputes, r.Refusals, r.Omissions = 0, 0, 0
 	if r.Said == Deleted && r.Status != Deleted {
@@ -156,7 +157,9 @@ func (r *Repo) moved(w World) {
 			r.NeedKey(w) // A purge needs a lookup, which also asks the relays.
 		}
 	default:
-		if r.Witnesses = 0; (r.Check || r.Rev != 0 || !r.Active()) && !r.ignores(w) {
+		// A relay's row that comes before the DID's first entry must cost no more than one that comes after it.
+		onlyRelayed := first && r.Takedowns != "" && (Claim{Status: r.Said}).TakenDown() && !w.Chosen
+		if r.Witnesses = 0; (r.Check || r.Rev != 0 || !r.Active() && !onlyRelayed) && !r.ignores(w) {
 			r.askHost()
 		}
 	}
