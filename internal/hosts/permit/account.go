@@ -108,9 +108,9 @@ func (t *turns) pick(now budget.Time, waiting [priority.NumClasses]bool, rate fl
 }
 
 // noteLoad keeps a host counted as loading for as long as backfill takes a
-// quarter of its allowance or more.
+// quarter of its allowance, or of unlimitedRate.
 func (a *account) noteLoad(now budget.Time) {
-	worth := time.Duration(4 * float64(time.Second) / cmp.Or(a.budget.Rate(budget.Repo), 20))
+	worth := time.Duration(4 * float64(time.Second) / min(cmp.Or(a.budget.Rate(budget.Repo), 20), unlimitedRate))
 	a.loadingUntil = min(max(a.loadingUntil, now)+worth, now+max(worth, 2*time.Second))
 }
 
