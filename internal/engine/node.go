@@ -184,7 +184,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 		return nil, err
 	}
 	stored := cluster.StoredShards(disk, cfg.Dir)
-	n.loadIdentities(ctx, stored)
+	n.loadIdentities(stored)
 	if err := n.cluster.Start(ctx); err != nil {
 		return nil, err
 	}
@@ -193,7 +193,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 		return nil, err
 	}
 	if env.Shards = n.cluster.Shards(); stored == 0 {
-		n.loadIdentities(ctx, env.Shards)
+		n.loadIdentities(env.Shards)
 	}
 	if err := n.cluster.Replicas().AwaitReplay(ctx); err != nil {
 		return nil, err

@@ -2,9 +2,14 @@ package query
 
 import (
 	"context"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
+
+// A request that waits for the identities' load looks this often, and a core loads about so many meanwhile.
+const loadPoll, loadedPerPoll = 50 * time.Millisecond, 50_000
 
 // Identity is the key and host that the mirror holds for a DID.
 type Identity struct {
@@ -61,10 +66,16 @@ func (q *Service) Identities(ctx context.Context, dids []string) ([]Identity, er
 }
 
 func (q *Service) readIdentities(ctx context.Context, s int, dids []string) (ids []Identity, err error) {
+	cache := q.cfg.Identities(s)
+	for !cache.Admits(len(dids)) {
+		q.cfg.FavourReaders(loadedPerPoll) // The load needs the cores.
+		if !syncx.Sleep(ctx, loadPoll) {
+			return nil, context.Cause(ctx)
+		}
+	}
 	if err := q.views.keepUp(ctx, s); err != nil {
 		return nil, err
 	}
-	cache := q.cfg.Identities(s)
 	mark := cache.Mark()
 	err = q.scrub.Committed(s, func(v store.View) (err error) {
 		ids, err = mapErr(dids, func(did string) (Identity, error) {

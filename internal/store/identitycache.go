@@ -9,9 +9,11 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	slotsPerPage        = 256
 	// together is how many identities are looked for side by side.
 	together = 32
+	// readsBesideLoad is how many single reads a second may compete with a load.
+	readsBesideLoad = 32
 )
 
 // IdentityCache keeps one shard's identity rows in memory, up to a size. Pebble's
@@ -47,6 +51,8 @@ type IdentityCache struct {
 
 	writes  uint64
 	written [256]uint64 // the value of writes when a DID in this class last changed
+
+	besideLoad atomic.Pointer[rate.Limiter] // nil unless a load is expected
 }
 
 // identitySlot has no pointers, so that the collector need not look at millions of them.
@@ -144,8 +150,21 @@ func (c *IdentityCache) Read(v View, mark uint64, did string) (id Identity, err 
 	return id, err
 }
 
+// ExpectLoad says that Load will be called soon.
+func (c *IdentityCache) ExpectLoad() {
+	c.besideLoad.Store(rate.NewLimiter(readsBesideLoad, readsBesideLoad))
+}
+
+// Admits reports whether n calls of Read may go ahead now. A read from the store costs as much
+// as loading a hundred identities, so until the load has ended most had better wait.
+func (c *IdentityCache) Admits(n int) bool {
+	pace := c.besideLoad.Load()
+	return pace == nil || pace.AllowN(time.Now(), min(n, readsBesideLoad))
+}
+
 // Load fills the cache by one scan of v, which must read the database itself.
 func (c *IdentityCache) Load(v View, stopped func() bool) error {
+	defer c.besideLoad.Store(nil)
 	mark := c.Mark()
 	header, err := v.Header()
 	if err != nil {

@@ -38,12 +38,6 @@ func (v View) StateDIDs(fn func(did string)) error {
 	})
 }
 
-// Warm reads every state row once, which is ten times faster than letting
-// single lookups bring them in from a cold disk.
-func (v View) Warm(stopped func() bool) error {
-	return v.scan(v.Shard.key(tagState), nil, func([]byte, *pebble.Iterator) error { return stopUnless(!stopped()) })
-}
-
 func stopUnless(more bool) error {
 	if more {
 		return nil
