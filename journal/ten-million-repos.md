@@ -1,7 +1,7 @@
 # Why a repo got dearer as the store grew
 
-A review measured 0.57 ms and 2 KB written for a repo at 250,000, and 1.5 ms and 18 KB at 4M. The aim was `scale/customer` at 40M. **The climb ended at 10M, and no run
-has the checker's `ok`.** Hosts' limits on `getRepo` were lifted in all runs. Every figure is one run.
+A review measured 0.57 ms and 2 KB written for a repo at 250,000, and 1.5 ms and 18 KB at 4M. The aim was `scale/customer` at 40M. This climb ended at 10M with no verdict;
+[the next](forty-million-repos.md) explains its misses. Hosts' limits on `getRepo` were lifted in all runs. Every figure is one run.
 
 ## Where the cost was
 
