@@ -33,6 +33,9 @@ type rowModel struct {
 	position uint64
 }
 
+// meanStep is the distance between two positions.
+const meanStep = 500
+
 func (m *rowModel) random(n int) []byte {
 	b := make([]byte, n)
 	_, _ = m.noise.Read(b)
@@ -51,7 +54,7 @@ func (m *rowModel) states(repo int) (did string, s [4]actor.State) {
 	s[2] = s[1]
 	s[2].Known = true
 	s[3] = s[2]
-	m.position += 1 + m.noise.Uint64()%999
+	m.position += 1 + m.noise.Uint64()%(2*meanStep)
 	l := &s[3]
 	l.Copy, l.Rev, l.Root, l.InLog.Last = uint64(l.ID), atp.Rev(1<<60+m.position<<10), atp.SumCID(atp.CodecCBOR, m.random(8)), 1<<50+m.position
 	l.Commit = "\xa6\x63did\x78\x20" + did + "\x63rev\x6d" + l.Rev.String() + "\x63sig\x58\x40" + string(m.random(64)) + beforeRoot + string(l.Root[:]) + afterRoot
@@ -108,7 +111,7 @@ func BenchmarkRowsAtDepth(b *testing.B) {
 		must(View{0, db}.Queues(func(Queue) {}))
 		b.ReportMetric(time.Since(loaded).Seconds()*1000, "ms/empty-queues")
 		active := rand.NewZipf(rand.New(m.noise), 1.01, 100, uint64(repos/40 / *modelShards)-1)
-		m.phase(b, "commit", *modelCommits, func(w *Writes, _ int) {
+		m.phase(b, "commit", *modelCommits, func(w *Writes, commit int) {
 			did, s := m.states(int(active.Uint64())*40**modelShards + int(w.Shard))
 			w.PutState(did, &s[3], &s[3])
 			op := atp.Op{Action: atp.Create, Path: "app.bsky.feed.like/" + s[3].Rev.String(), CID: s[3].Root}
@@ -116,6 +119,13 @@ func BenchmarkRowsAtDepth(b *testing.B) {
 				letters(m.random(35)), letters(m.random(15)), letters(m.random(5)))
 			w.PutOp(s[3].Copy, op)
 			w.PutChange(m.position, append(m.random(28), did+s[3].Handle+s[3].Host+op.Path+string(op.Record)...))
+			// Folds add packs, and the log is trimmed in steps.
+			if ofShard := commit / *modelShards; ofShard%200 == 0 {
+				w.set(w.Shard.key(tagPack).u64(s[3].Copy).str(op.Path), m.random(200*80))
+			} else if ofShard%1000 == 1 {
+				_, err := w.TrimChanges(View{w.Shard, db}, 0, m.position-min(m.position, uint64(*modelCommits/4*meanStep)))
+				must(err)
+			}
 		})
 		b.ReportMetric(float64(DiskBytes(db))/float64(repos), "kept-B/repo")
 		began, reads := time.Now(), 0
