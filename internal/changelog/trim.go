@@ -96,14 +96,12 @@ func Erase(v store.View, w *store.Writes, erasure store.Erasure) error {
 				return err
 			}
 		}
-		var left []byte
-		if erasure.Next = e.before.Last; e.At == erasure.Purge {
-			e.form, e.run, e.before.Last, e.part.Handle, e.part.Host = formErased, 0, 0, "", ""
-			left = e.part.appendHead(e.append(nil))
+		if erasure.Next = e.before.Last; e.At != erasure.Purge {
+			w.DeleteChange(e.At)
+			continue
 		}
-		if err := w.ReplaceChange(v, e.At, left); err != nil {
-			return err
-		}
+		e.form, e.run, e.before.Last, e.part.Handle, e.part.Host = formErased, 0, 0, "", ""
+		w.PutChange(e.At, e.part.appendHead(e.append(nil)))
 	}
 	w.PutErasure(erasure)
 	return nil

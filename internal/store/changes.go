@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -51,6 +52,27 @@ type ChangeLog struct {
 	AllNumbered bool `cbor:"24,keyasint,omitempty"`
 }
 
+// PutChange writes the log's entry at a position.
+func (w *Writes) PutChange(position uint64, entry []byte) {
+	w.set(w.Shard.key(tagChange).u64(position), entry)
+}
+
+// Change returns the entry at a position, or nil.
+func (v View) Change(position uint64) ([]byte, error) {
+	return v.copyOf(v.Shard.key(tagChange).u64(position))
+}
+
+// Changes visits the entries after a position while fn returns true. An entry is valid during the call.
+func (v View) Changes(after uint64, fn func(position uint64, entry []byte) (bool, error)) error {
+	return v.scanValues(v.Shard.key(tagChange), key(nil).u64(after+1), func(rest, value []byte) error {
+		more, err := fn(binary.BigEndian.Uint64(rest), value)
+		return cmp.Or(err, stopUnless(more))
+	})
+}
+
+// DeleteChange removes one entry. Its run, if it has one, must be deleted too.
+func (w *Writes) DeleteChange(position uint64) { w.delete(w.Shard.key(tagChange).u64(position)) }
+
 // PutChangeOps writes a part of a large change's ops, ahead of its entry.
 func (w *Writes) PutChangeOps(run uint64, lastPath, ops []byte) {
 	w.set(append(w.Shard.key(tagRun).u64(run), lastPath...), ops)
@@ -89,15 +111,6 @@ func (w *Writes) TrimChanges(v View, start, upTo uint64) (uint64, error) {
 		return w.DeleteChangeRun(v, position, binary.BigEndian.Uint64(run))
 	})
 	prefix := w.Shard.key(tagChange).clip()
-	if err == nil {
-		err = w.editChanges(v, upTo+1, func(at uint64, entry []byte) []byte {
-			if at <= upTo {
-				return nil
-			}
-			return entry
-		})
-	}
-	w.closeChanges() // The deletion must come after any edit of what it deletes.
 	w.deleteRange(prefix.u64(start), prefix.u64(upTo+1))
 	return upTo, err
 }
@@ -177,6 +190,17 @@ func (v View) Loads(log ChangeLog, after, upTo uint32, n int) (loads []Load, err
 	slices.SortFunc(loads, func(a, b Load) int { return cmp.Compare(a.Number, b.Number) })
 	loads = slices.Compact(loads)
 	return loads[:min(n, len(loads))], err
+}
+
+// ChangeBefore returns the last entry at or before a position, or none.
+func (v View) ChangeBefore(position uint64) (at uint64, entry []byte, err error) {
+	prefix := v.Shard.key(tagChange).clip()
+	err = v.last(prefix, prefix.u64(position+1), func(it *pebble.Iterator) error {
+		value, err := it.ValueAndErr()
+		at, entry = binary.BigEndian.Uint64(it.Key()[len(prefix):]), bytes.Clone(value)
+		return err
+	})
+	return at, entry, err
 }
 
 // last calls fn at the last key from lo up to but not including hi, if there is one.

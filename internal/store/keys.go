@@ -39,7 +39,7 @@ const (
 // The change log and its consumers.
 const (
 	tagAck       = 'A' // consumer -> its last ack
-	tagChange    = 'C' // position -> entry, or a bundle of them
+	tagChange    = 'C' // position -> entry
 	tagAdmitted  = 'D' // name -> a mark of when an operator dropped or resumed that consumer
 	tagErasure   = 'E' // position of a purge -> the newest of the repo's entries that is left
 	tagLoad      = 'L' // load number -> DID

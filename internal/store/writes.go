@@ -15,8 +15,7 @@ type Writes struct {
 	batch pebble.Batch
 	sums  map[hostTally]int64 // during SumTallies
 	// bundle has app rows that are not in the batch yet.
-	bundle  *newBundle
-	changes changeWrites
+	bundle *newBundle
 }
 
 // NewWrites returns an empty set.
@@ -62,7 +61,7 @@ func must(err error) {
 
 // Add appends other's writes.
 func (w *Writes) Add(other *Writes) {
-	other.Repr()
+	other.closeBundle()
 	must(w.batch.Apply(&other.batch, nil))
 }
 
@@ -87,26 +86,23 @@ func (w *Writes) In(buf []byte) *Writes {
 
 // Len is the size in bytes.
 func (w *Writes) Len() int {
-	n := w.batch.Len() + len(w.changes.value) + w.changes.editedBytes
 	if w.bundle != nil {
-		n += len(w.bundle.out)
+		return w.batch.Len() + len(w.bundle.out)
 	}
-	return n
+	return w.batch.Len()
 }
 
 // Rows is the number of writes.
 func (w *Writes) Rows() int {
-	n := int(w.batch.Count()) + min(len(w.changes.value), 1) + len(w.changes.edited)
 	if w.bundle != nil {
-		n++
+		return int(w.batch.Count()) + 1
 	}
-	return n
+	return int(w.batch.Count())
 }
 
 // Repr returns the Pebble batch. w must not change afterwards.
 func (w *Writes) Repr() []byte {
 	w.closeBundle()
-	w.closeChanges()
 	return w.batch.Repr()
 }
 
