@@ -119,7 +119,7 @@ func Open(o Options) (*pebble.DB, error) {
 	}
 	opts.Levels[len(opts.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // No read consults the last level's.
 	opts.Experimental.L0CompactionConcurrency = 5
-	opts.Experimental.SpanPolicyFunc = withFences(eraser.spanPolicy)
+	opts.Experimental.SpanPolicyFunc = eraser.spanPolicy
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	opts.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		depth := math.MaxInt32 // A repo's packs lie together anyway, so copying them for locality gains nothing.

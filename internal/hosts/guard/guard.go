@@ -82,7 +82,6 @@ type Client struct {
 
 	allow                  AllowNet
 	secure, plain, trusted *http.Transport
-	direct                 direct
 	sockets                *semaphore.Weighted
 }
 
@@ -93,7 +92,6 @@ func NewClient(allow AllowNet, sockets int) *Client {
 	c.secure = c.newTransport(func(a netip.AddrPort) error { return allow.Check(a, true) })
 	c.plain = c.newTransport(func(a netip.AddrPort) error { return allow.Check(a, false) })
 	c.trusted = c.newTransport(func(netip.AddrPort) error { return nil })
-	c.direct.dial = c.plain.DialContext
 	return c
 }
 
@@ -145,7 +143,7 @@ func (c *Client) Precheck(u *url.URL) error {
 // maxBytes after decompression, or when the host stalls or trickles.
 // A trace in its context must be its alone, and have neither WroteHeaders nor TLSHandshakeDone.
 func (c *Client) Do(req *http.Request, trusted bool, maxBytes int64) (*http.Response, error) {
-	var transport http.RoundTripper = &c.direct
+	transport := c.plain
 	if trusted {
 		transport = c.trusted
 	} else if req.URL.Scheme == "https" {
