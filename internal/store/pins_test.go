@@ -29,9 +29,10 @@ func TestPins(t *testing.T) {
 			p.Flush(w)
 		})
 	}
-	for _, name := range []string{"open-layer", "stage"} {
+	for _, name := range []string{"bundle", "stage"} {
 		pinRows(name, func(w *Writes) {
-			d, space := NewDraft(w.Shard, 3, pinnedAhead{w}), Space{App: 200, Repo: 3}
+			change := w.Shard.NewWrites()
+			d, space := NewDraft(w.Shard, 3, pinnedAhead{change}), Space{App: 200, Repo: 3}
 			defer d.Close()
 			for _, k := range []string{"key\x00one", "key two"} {
 				d.Put(space, []byte(k), []byte("private"))
@@ -44,6 +45,9 @@ func TestPins(t *testing.T) {
 			}
 			_, err := d.Finish(true)
 			require.NoError(t, err)
+			s := Stack{open: Layer{layerID: layerID{tagOpened, 5}}, mark: [leadMarkLen]byte{6}, repos: map[uint32]bool{}}
+			s.known.setHead(layerHead{open: s.open.id})
+			s.Add(w, change, 3, 1)
 		})
 	}
 	pintest.Check(t, "store", pins)
