@@ -63,6 +63,17 @@ func (w *world) salvageDespite(keys ...string) (file []byte, loss backup.Loss, s
 	return out.Bytes(), info.Loss, spilt
 }
 
+func (w *world) middleKey(from, to string) string {
+	it, err := w.node.db.NewIter(&pebble.IterOptions{LowerBound: []byte(from), UpperBound: []byte(to)})
+	require.NoError(w.t, err)
+	var keys []string
+	for ok := it.First(); ok; ok = it.Next() {
+		keys = append(keys, string(it.Key()))
+	}
+	require.NoError(w.t, it.Close())
+	return keys[len(keys)/2]
+}
+
 func spoilBlock(t *testing.T, path, key string) (unreadable func(key string) bool) {
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -116,7 +127,7 @@ func (w *world) countsAddUp() error {
 }
 
 func TestASalvageOutlastsDamageOutsideRecords(t *testing.T) {
-	const repos, firstStages = 600, "\x40\x00"
+	const repos, firstStages, latestRecords = 600, "\x40\x00", "\x00\x00l"
 	for name, c := range map[string]struct {
 		keys []string // in the first shard
 		lost func(backup.Loss) bool
@@ -127,7 +138,7 @@ func TestASalvageOutlastsDamageOutsideRecords(t *testing.T) {
 		"states and exclusions": {[]string{"\x00\x00O", "\x00\x00sdid:plc:m"}, func(l backup.Loss) bool { return l.Exclusions }},
 		"states and names":      {[]string{"\x00\x00n\x00\x00\x00\x40", "\x00\x00sdid:plc:m"}, func(l backup.Loss) bool { return l.Holes == 1 }},
 		"header":                {[]string{"\x00\x00e"}, func(l backup.Loss) bool { return l.Forgotten > repos/3 }},
-		"latest records":        {[]string{"\x00\x00l\x00\x00\x00\x00\x00\x00\x00\x20"}, func(l backup.Loss) bool { return l.Repos > 0 }},
+		"latest records":        {[]string{latestRecords}, func(l backup.Loss) bool { return l.Repos > 0 }},
 		"apps' rows":            {[]string{firstStages}, func(l backup.Loss) bool { return len(l.Warnings()) == 1 && len(l.Apps) == 1 }},
 		"change log":            {nil, func(l backup.Loss) bool { return len(l.Warnings()) == 1 && len(l.Logs) == 1 }},
 	} {
@@ -148,6 +159,8 @@ func TestASalvageOutlastsDamageOutsideRecords(t *testing.T) {
 			require.NoError(t, w.node.Exclude(t.Context(), list))
 			if c.keys == nil { // The log's first block has the replica's own rows too.
 				c.keys = []string{string(binary.BigEndian.AppendUint64([]byte("\x00\x00C"), changelog.PositionAt(loaded)))}
+			} else if c.keys[0] == latestRecords { // Their first block has the header too.
+				c.keys = []string{w.middleKey(latestRecords, "\x00\x00m")}
 			}
 			file, loss, spilt := w.salvageDespite(c.keys...)
 			if spilt {
