@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"runtime"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,14 +49,20 @@ func BenchmarkOpenLayer(b *testing.B) {
 			runtime.ReadMemStats(&stats)
 			return float64(stats.HeapAlloc)
 		}
-		before, began := min(heap(), heap()), time.Now()
+		heap() // A pool is emptied in two steps.
+		before := heap()
 		scan(0)
-		first, grown := time.Since(began), heap()-before
+		grown := heap() - before
+		b.Run(layout+"/first-scan", func(b *testing.B) {
+			for b.Loop() {
+				clear(bundleIndexes.byLead)
+				scan(0)
+			}
+		})
 		b.Run(layout+"/scan", func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				scan(i)
 			}
-			b.ReportMetric(float64(first.Microseconds()), "first-µs")
 			b.ReportMetric(grown, "index-B")
 		})
 		b.Run(layout+"/25-sums", func(b *testing.B) {

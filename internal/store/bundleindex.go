@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"hash/maphash"
 	"maps"
@@ -56,7 +57,7 @@ func (c *indexCache) of(mark [leadMarkLen]byte, layer uint64) *bundleIndex {
 	x := c.byLead[mark]
 	if latest := x; x == nil || x.layer != layer {
 		c.sweepLocked()
-		if x = (&bundleIndex{layer: layer, numbers: map[uint64]uint32{}}); latest == nil || latest.layer < layer {
+		if x = (&bundleIndex{layer: layer}); latest == nil || latest.layer < layer {
 			c.byLead[mark] = x
 		}
 	}
@@ -73,13 +74,18 @@ func (c *indexCache) sweepLocked() {
 
 // extend takes bundles from a number downwards. Another reader may have added some of them meanwhile.
 func (x *bundleIndex) extend(newest uint32, bundles [][]byte) error {
+	var rows, size int
 	for _, bundle := range bundles { // Half a bundle must not get in.
-		if err := eachBundled(bundle, func(*row) {}); err != nil {
+		if err := eachBundled(bundle, func(r *row) { rows, size = rows+1, size+len(r.key)+len(r.value) }); err != nil {
 			return err
 		}
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	if x.numbers == nil {
+		x.numbers = make(map[uint64]uint32, rows)
+	}
+	x.arena, x.keys, x.versions = slices.Grow(x.arena, size), slices.Grow(x.keys, rows), slices.Grow(x.versions, rows)
 	for n := x.count.Load() + 1; n <= newest; n++ {
 		must(eachBundled(bundles[newest-n], func(r *row) { x.addLocked(r, n) }))
 		x.count.Store(n)
@@ -131,10 +137,16 @@ func (x *bundleIndex) findLocked(k []byte) (number uint32, hash uint64, found bo
 func (x *bundleIndex) sortLocked() {
 	end := len(x.sorted)
 	fresh := make([]uint32, len(x.keys)-end)
+	starts := make([]uint64, len(fresh))
 	for i := range fresh {
-		fresh[i] = uint32(end + i)
+		fresh[i], starts[i] = uint32(end+i), leadOf(x.keyLocked(uint32(end + i)))[0]
 	}
-	slices.SortFunc(fresh, func(a, b uint32) int { return bytes.Compare(x.keyLocked(a), x.keyLocked(b)) })
+	slices.SortFunc(fresh, func(a, b uint32) int {
+		if order := cmp.Compare(starts[int(a)-end], starts[int(b)-end]); order != 0 {
+			return order
+		}
+		return bytes.Compare(x.keyLocked(a), x.keyLocked(b))
+	})
 	x.sorted = append(x.sorted, fresh...)
 	for i, number := range slices.Backward(fresh) {
 		at := x.placeLocked(x.sorted[:end], x.keyLocked(number))
