@@ -74,15 +74,22 @@ type linkSet struct {
 
 // page puts keys from the future last in either order, since an author could otherwise stay at the top for good.
 func (s linkSet) page(at place, oldestFirst bool, limit int) (page []link, next *string, err error) {
-	isFirst := len(at.after) == 0 && !at.InFuture
+	// Few lists have such keys, so a first page tries one scan of all.
+	scansAll := len(at.after) == 0 && !at.InFuture
+	isFuture := func(l link) bool { return bytes.Compare(l.key, at.Future[:]) >= 0 }
 	for {
 		r := atmirror.Range{From: []byte{textKey}, To: at.Future[:], After: at.after, Reverse: !oldestFirst, Limit: limit + 1 - len(page)}
 		if at.InFuture {
 			r.From, r.To = at.Future[:], []byte{several}
+		} else if scansAll {
+			r.To = []byte{several}
 		}
 		found, stopped, err := s.scan(r)
 		if err != nil {
 			return nil, nil, err
+		} else if scansAll && (stopped != nil || slices.ContainsFunc(found, isFuture)) {
+			scansAll = false
+			continue
 		}
 		for _, l := range found {
 			if len(page) == limit {
@@ -92,7 +99,7 @@ func (s linkSet) page(at place, oldestFirst bool, limit int) (page []link, next 
 		}
 		if at.after = stopped; stopped != nil {
 			return page, at.cursor(), nil
-		} else if at.InFuture || isFirst && int64(len(page)) == s.total {
+		} else if at.InFuture || scansAll {
 			return page, nil, nil
 		}
 		at.InFuture = true
