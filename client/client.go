@@ -251,7 +251,7 @@ func (f Feed) request(ctx context.Context, node, path string) (*http.Request, er
 func explain(resp *http.Response) error {
 	r := new(Refusal)
 	r.Name, r.Message = nodeapi.Refusal(resp)
-	if code := resp.StatusCode; code >= 500 || code == http.StatusTooManyRequests || code == http.StatusRequestTimeout {
+	if nodeapi.MayPass(resp.StatusCode) {
 		return errors.New(r.Error())
 	}
 	return r

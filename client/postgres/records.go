@@ -5,11 +5,11 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/larkfeed/atmirror/client"
+	"github.com/larkfeed/atmirror/client/internal/sink"
 )
 
 // Keys sort bytewise, which is the protocol's order and the quickest to index.
@@ -97,24 +97,24 @@ func CreateRecords(ctx context.Context, tx pgx.Tx) error {
 // What an op says of the record before it only chooses the quickest way to write. It is a
 // stranger's word, so the rows end the same if a record is created twice.
 func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error {
-	var created []write
+	var created []sink.Write
 	var updated, deleted [][]any
-	writes, replaced := netWrites(changes)
-	for _, w := range writes {
-		switch present := w.last.Action != "delete"; {
-		case present && w.existed:
-			updated = append(updated, w.row())
+	repos, emptied := repoRows(changes)
+	for _, w := range sink.NetWrites(changes) {
+		switch present := w.Last.Action != "delete"; {
+		case present && w.First.Action != "create":
+			updated = append(updated, recordRow(w))
 		case present:
 			created = append(created, w)
 		default:
-			collection, rkey := w.last.Split()
-			deleted = append(deleted, []any{w.change.DID, collection, rkey})
+			collection, rkey := w.Last.Split()
+			deleted = append(deleted, []any{w.Change.DID, collection, rkey})
 		}
 	}
 	for _, step := range []struct {
 		sql  string
 		rows [][]any
-	}{{updateRepos, repoRows(changes)}, {deleteRepos, replaced}, {deleteRecords, deleted}, {updateRecords, updated}} {
+	}{{updateRepos, repos}, {deleteRepos, emptied}, {deleteRecords, deleted}, {updateRecords, updated}} {
 		if err := execRows(ctx, tx, step.sql, step.rows); err != nil {
 			return err
 		}
@@ -129,7 +129,7 @@ func EmptyRecords(ctx context.Context, tx pgx.Tx) error {
 }
 
 // createRows loads records by COPY, unless one of them turns out to be there.
-func createRows(ctx context.Context, tx pgx.Tx, created []write) error {
+func createRows(ctx context.Context, tx pgx.Tx, created []sink.Write) error {
 	if len(created) == 0 {
 		return nil
 	}
@@ -137,7 +137,7 @@ func createRows(ctx context.Context, tx pgx.Tx, created []write) error {
 		return err
 	}
 	// The rows are made while the database takes the earlier ones.
-	_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, recordColumns, pgx.CopyFromSlice(len(created), func(i int) ([]any, error) { return created[i].row(), nil }))
+	_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, recordColumns, pgx.CopyFromSlice(len(created), func(i int) ([]any, error) { return recordRow(created[i]), nil }))
 	if err == nil {
 		_, err = tx.Exec(ctx, `RELEASE atmirror_copy`)
 	}
@@ -149,77 +149,34 @@ func createRows(ctx context.Context, tx pgx.Tx, created []write) error {
 	}
 	rows := make([][]any, len(created))
 	for i, w := range created {
-		rows[i] = w.row()
+		rows[i] = recordRow(w)
 	}
 	return execRows(ctx, tx, updateRecords, rows)
 }
 
-// write is what a run of changes does to one record.
-type write struct {
-	change  *client.Change // that of last
-	existed bool
-	last    *client.Op
-}
-
-// netWrites also returns the repos whose records must be deleted first.
-func netWrites(changes []client.Change) (writes []write, replaced [][]any) {
-	lastReplace, ops := map[string]int{}, 0
-	for at, c := range changes {
-		if ops += len(c.Ops); (c.Kind == "replace" || c.Kind == "purge") && !c.Continues {
-			lastReplace[c.DID], replaced = at, append(replaced, []any{c.DID})
-		}
-	}
-	index, writes := make(map[[2]string]int, ops), make([]write, 0, ops)
-	for at := range changes {
-		c := &changes[at]
-		if at < lastReplace[c.DID] {
-			continue
-		}
-		for i := range c.Ops {
-			op := &c.Ops[i]
-			if at, ok := index[[2]string{c.DID, op.Path}]; ok {
-				writes[at].change, writes[at].last = c, op
-			} else {
-				index[[2]string{c.DID, op.Path}] = len(writes)
-				writes = append(writes, write{c, op.Action != "create", op})
-			}
-		}
-	}
-	return writes, replaced
-}
-
-func (w write) row() []any {
-	op, arrived := w.last, time.UnixMicro(w.change.TimeUS)
-	if w.change.TimeUS == 0 {
-		arrived = time.Now()
-	}
+func recordRow(w sink.Write) []any {
+	op := w.Last
 	collection, rkey := op.Split()
 	record, changed := JSONB(op.Record)
 	var exact any
 	if changed {
 		exact = string(op.Record)
 	}
-	return []any{w.change.DID, collection, rkey, op.CID, record, exact, op.RecordCBOR, w.change.Rev, arrived}
+	return []any{w.Change.DID, collection, rkey, op.CID, record, exact, op.RecordCBOR, w.Change.Rev, sink.Arrival(w.Change)}
 }
 
-func repoRows(changes []client.Change) (rows [][]any) {
-	index := map[string]int{}
-	for _, c := range changes {
-		at, ok := index[c.DID]
-		if !ok {
-			at, index[c.DID] = len(rows), len(rows)
-			rows = append(rows, []any{c.DID, nil, nil, nil, nil})
+// repoRows also returns the repos whose records must be deleted first.
+func repoRows(changes []client.Change) (rows, emptied [][]any) {
+	for _, r := range sink.NetRepos(changes) {
+		row := []any{r.Last.DID, r.Last.Rev, Text(r.Last.Status), nil, nil}
+		if r.HasIdentity {
+			row[3], row[4] = Text(r.Handle), Text(r.Host)
 		}
-		row := rows[at]
-		row[1], row[2] = c.Rev, Text(c.Status)
-		if c.Kind != "commit" || c.Since == "" {
-			row[3], row[4] = Text(c.Handle), Text(c.Host)
-		}
-		if c.Kind == "purge" {
-			row[3] = "" // One that was logged in format 1 has the last handle.
+		if rows = append(rows, row); r.Emptied {
+			emptied = append(emptied, row[:1])
 		}
 	}
-	return rows
+	return rows, emptied
 }
 
 // execRows gives a statement one array for each column. It is planned afresh,

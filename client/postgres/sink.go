@@ -16,7 +16,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -26,15 +25,12 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/larkfeed/atmirror/client"
-	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/client/internal/sink"
 )
 
-const (
-	firstRetry     = 100 * time.Millisecond
-	slowestRetry   = 5 * time.Second
-	connectTimeout = 10 * time.Second
-	maxWorkers     = 256
-)
+const connectTimeout = 10 * time.Second
+
+var limits = sink.Limits{BatchBytes: 4 << 20, RunBytes: 8 << 20, ReadAhead: 32}
 
 // Sink follows a feed into one database.
 type Sink struct {
@@ -70,19 +66,11 @@ type Sink struct {
 	Logger *slog.Logger
 }
 
-// passing marks a fault that another try may cure.
-type passing struct{ error }
-
-func (p passing) Unwrap() error { return p.error }
-
 // Run rides out failures of nodes and of the database. It returns nil once ctx
 // ends, or else an error that needs a person.
 func (s Sink) Run(ctx context.Context) error {
-	if len(s.Nodes) == 0 || s.Feed.Name == "" || s.Apply == nil {
-		return errors.New("a sink needs Nodes, a Feed with a Name, and Apply")
-	}
-	if s.Workers = cmp.Or(s.Workers, 1); s.Workers < 1 || s.Workers > maxWorkers || s.Feed.Parts != 0 {
-		return fmt.Errorf("a sink has from 1 to %d workers, and divides the feed among them itself", maxWorkers)
+	if s.Apply == nil {
+		return errors.New("a sink needs Apply")
 	}
 	cfg, err := pgx.ParseConfig(s.Database)
 	if err != nil {
@@ -90,38 +78,17 @@ func (s Sink) Run(ctx context.Context) error {
 		return errors.New("the database must be named like postgres://user:password@host:5432/name")
 	}
 	cfg.ConnectTimeout = cmp.Or(cfg.ConnectTimeout, connectTimeout)
-	cfg.DialFunc = watchfulDialer(cfg.ConnectTimeout).DialContext
-	s.Logger = cmp.Or(s.Logger, slog.Default())
-	for try, wait, conflicted := 0, firstRetry, false; ; try++ {
-		committed, err := s.runWorkers(ctx, cfg, s.Nodes[try%len(s.Nodes)], conflicted)
+	cfg.DialFunc = sink.WatchfulDialer(cfg.ConnectTimeout).DialContext
+	follower := &sink.Follower{
+		Nodes: s.Nodes, Feed: s.Feed, Workers: s.Workers, Logger: s.Logger, Limits: limits,
+		HowToEmpty: "empty the tables, and delete its rows in atmirror_cursors",
+	}
+	conflicted := false
+	return follower.Run(ctx, func(node string) (bool, error) {
+		committed, err := (&session{Sink: &s, follower: follower, cfg: cfg, node: node}).run(ctx, conflicted)
 		conflicted = isConflict(err)
-		if ctx.Err() != nil {
-			return nil //nolint:nilerr // The error is only that of being stopped.
-		}
-		if _, ok := errors.AsType[passing](err); !ok {
-			return err
-		}
-		if wait = min(2*wait, slowestRetry); committed {
-			wait = firstRetry
-		}
-		s.Logger.Warn("the sink will try again", "in", wait, "err", err)
-		if !syncx.Sleep(ctx, wait) {
-			return nil
-		}
-	}
-}
-
-// placeLost are the refusals after which the stored cursor is of no use.
-var placeLost = []string{"InvalidCursor", "Restored", "CursorLapsed", "UnknownConsumer"}
-
-// feedError classifies an error of the client.
-func feedError(node string, err error) error {
-	if refusal, refused := errors.AsType[*client.Refusal](err); refused && slices.Contains(placeLost, refusal.Name) {
-		return fmt.Errorf("%w. This database cannot go on exactly: to start again, drop the consumer, empty the tables, and delete its rows in atmirror_cursors", err)
-	} else if refused && refusal.Name != "TakenOver" || err == nil { // The database settles which of two sinks goes on.
-		return err
-	}
-	return passing{fmt.Errorf("node %s: %w", node, err)}
+		return committed, err
+	})
 }
 
 // The SQLSTATEs of mistakes that get an explanation.
@@ -148,10 +115,10 @@ var passingCodes = []string{"08", "40", "53", "57", "55P03", "25006", "25P03"}
 func databaseError(db *pgx.Conn, err error) error {
 	if state := sqlState(err); state != "" {
 		if slices.ContainsFunc(passingCodes, func(code string) bool { return strings.HasPrefix(state, code) }) && !refusedByPooler(err) {
-			return passing{err}
+			return sink.Passing(err)
 		}
-	} else if _, refused := errors.AsType[*client.Refusal](err); !refused && (db == nil || db.IsClosed()) {
-		return passing{err}
+	} else if _, refused := errors.AsType[*client.Refusal](err); err != nil && !refused && (db == nil || db.IsClosed()) {
+		return sink.Passing(err)
 	}
 	return err
 }

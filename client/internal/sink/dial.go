@@ -1,4 +1,4 @@
-package postgres
+package sink
 
 import (
 	"net"
@@ -8,8 +8,8 @@ import (
 // deadAfter is how long a database's machine may answer nothing. Left alone, the system waits a quarter of an hour.
 const deadAfter = 25 * time.Second
 
-// watchfulDialer makes connections that fail once the machine at the other end has died.
-func watchfulDialer(timeout time.Duration) *net.Dialer {
+// WatchfulDialer makes connections that fail once the machine at the other end has died.
+func WatchfulDialer(timeout time.Duration) *net.Dialer {
 	return &net.Dialer{
 		Timeout: timeout, Control: limitUnacknowledged,
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 5 * time.Second, Count: 3},
