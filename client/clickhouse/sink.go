@@ -1,0 +1,184 @@
+// Package clickhouse keeps a mirror's visible records in ClickHouse, exactly.
+//
+// ClickHouse has no transactions, and any request may take effect long after its sender has
+// given up. Retrying with a deduplication token is not enough, since a cursor replays in other
+// batches. So a batch takes three steps, each of which is harmless if it comes late or twice:
+//
+//  1. Stage. Its rows go into a table that nobody reads, under a number that is never used again.
+//  2. Commit. One row names the batch and holds the cursors. Commits are numbered, and the
+//     server keeps only the first with each number. That shuts out rivals and late requests.
+//  3. Publish. The server copies the staged rows to where they are read. The copy is the same
+//     whoever makes it, so a sink begins by publishing what the last one has left.
+//
+// The sink's own tables keep each key's newest version, so a second copy changes
+// nothing. Materialized views add rows up, and drop a second copy by its token.
+package clickhouse
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/atmirror/client"
+	"github.com/larkfeed/atmirror/client/internal/sink"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+const (
+	// stepBytes is about the size of one insert.
+	stepBytes = 32 << 20
+	// stopGrace is how long a sink that is stopping tries to leave nothing half published.
+	stopGrace = 10 * time.Second
+	// sweepEvery is how often to look for rows that an earlier sink has staged late.
+	sweepEvery = time.Minute
+)
+
+// Every insert makes a part on disk, so batches are large and few.
+var limits = sink.Limits{BatchBytes: stepBytes * 3 / 4, RunBytes: stepBytes, ReadAhead: 128, Gap: 500 * time.Millisecond}
+
+// Sink follows a feed into one database. It keeps the views records
+// and repos, and sends every change through the table changes.
+type Sink struct {
+	// Database is the address of one server's HTTP interface, like http://user:password@host:8123/name.
+	Database string
+	// Nodes are tried in turn, each as HOST:PORT or as a URL.
+	Nodes []string
+	// Password is the nodes' own, if they have one.
+	Password string
+	// Consumer is the feed's, and must be this database's alone.
+	Consumer string
+	// Collections are as in [client.Feed].
+	Collections []string
+	// Workers is how many connections write side by side. It defaults to 1, can be
+	// at most the mirror's number of shards, and can be changed from one run to the next.
+	Workers int
+	// Logger defaults to [slog.Default].
+	Logger *slog.Logger
+}
+
+// Run rides out failures of nodes and of the database. It returns nil once ctx
+// ends, or else an error that needs a person.
+func (s Sink) Run(ctx context.Context) error {
+	db, err := newDatabase(s.Database)
+	if err != nil {
+		return err
+	}
+	defer db.client.CloseIdleConnections()
+	follower := &sink.Follower{
+		Nodes: s.Nodes, Workers: s.Workers, Logger: s.Logger, Limits: limits, HowToEmpty: "and give the sink a new database",
+		Feed: client.Feed{Name: s.Consumer, Collections: s.Collections, Password: s.Password, AllRepos: true, ActiveOnly: true, Replace: true},
+	}
+	writer := rand.Text()
+	return follower.Run(ctx, func(node string) (bool, error) {
+		return (&session{Follower: follower, db: db}).run(ctx, node, writer)
+	})
+}
+
+// session is one turn at writing the database.
+type session struct {
+	*sink.Follower
+	db  *database
+	log *commitLog
+	// term is the number of the commit that began the session.
+	term    uint64
+	batches atomic.Uint64
+}
+
+// run always returns an error.
+func (s *session) run(ctx context.Context, node, writer string) (committed bool, err error) {
+	if err := s.db.createTables(ctx); err != nil {
+		return false, err
+	}
+	if err := s.StandBy(ctx, func() (bool, error) { return s.takeOver(ctx, node, writer) }); err != nil {
+		return false, err
+	}
+	lasting, end := withGrace(ctx)
+	defer end()
+	ctx, stop := context.WithCancel(ctx)
+	var holder sync.WaitGroup
+	var lost error
+	holder.Go(func() {
+		defer stop()
+		lost = s.hold(ctx, lasting)
+	})
+	committed, err = s.follow(ctx, lasting, node)
+	stopped := ctx.Err() != nil
+	stop()
+	if holder.Wait(); stopped {
+		err = cmp.Or(lost, err)
+	}
+	// If this fails, a standby waits for the lease to end.
+	_ = s.log.commit(lasting, func(next *state, _ uint64) { next.Writer = "" })
+	return committed, err
+}
+
+// withGrace returns a context that ends stopGrace after ctx.
+func withGrace(ctx context.Context) (context.Context, func()) {
+	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		syncx.Sleep(lasting, stopGrace)
+		cancel()
+	})
+	return lasting, func() { stop(); cancel() }
+}
+
+// hold keeps the lease until ctx ends.
+func (s *session) hold(ctx, lasting context.Context) (err error) {
+	for swept := time.Now(); err == nil && syncx.Sleep(ctx, renewEvery); {
+		if err = s.log.commit(lasting, func(*state, uint64) {}); err == nil && time.Since(swept) > sweepEvery {
+			swept, err = time.Now(), s.sweep(lasting)
+		}
+	}
+	return err
+}
+
+// resume finishes what earlier sessions have committed.
+func (s *session) resume(ctx context.Context) error {
+	begun := s.log.current()
+	for _, b := range begun.Batches {
+		if err := s.publish(ctx, b); err != nil {
+			return err
+		}
+	}
+	if err := s.sweep(ctx); err != nil || begun.Lost == nil {
+		return err
+	}
+	return s.forget(ctx, *begun.Lost)
+}
+
+// follow stages until ctx ends, and commits and publishes until lasting does.
+func (s *session) follow(ctx, lasting context.Context, node string) (committed bool, err error) {
+	if err := s.resume(lasting); err != nil {
+		return false, err
+	}
+	cursors := s.log.current().Cursors
+	committed, err = s.Follow(ctx, node, cursors, func(ctx context.Context, fed *sink.Batch) error {
+		b := s.newBatch()
+		if err := fed.Each(func(changes []client.Change) error { return s.stage(ctx, &b, changes) }); err != nil {
+			return err
+		}
+		return s.finish(lasting, b, func(next *state) { next.Cursors[fed.Worker] = fed.To })
+	})
+	if plan := s.PlanRewind(err, cursors, true, true); plan != nil {
+		err = cmp.Or(s.rewind(lasting, plan), plan.Done)
+	}
+	return committed, err
+}
+
+// finish commits a staged batch together with another edit, and publishes it.
+func (s *session) finish(ctx context.Context, b batch, edit func(*state)) error {
+	err := s.log.commit(ctx, func(next *state, number uint64) {
+		if edit(next); b.Steps > 0 {
+			b.Commit = number
+			next.Batches = append(next.Batches, b)
+		}
+	})
+	if err != nil || b.Steps == 0 {
+		return err
+	}
+	return s.publish(ctx, b)
+}
