@@ -124,6 +124,8 @@ func (w *world) flipAt(suffix string, eighths int) {
 		files = w.packFiles()
 	} else if suffix == ofLayers {
 		files = w.layerTables()
+	} else if suffix == ofPages {
+		files = w.blobFiles(0x40, 0x80)
 	}
 	require.NoError(w.t, w.node.Close())
 	var largest []byte
@@ -140,8 +142,8 @@ func (w *world) flipAt(suffix string, eighths int) {
 	require.NoError(w.t, os.WriteFile(name, largest, 0o600))
 }
 
-// ofLayers stands for a suffix, and picks the tables of stages and merged layers.
-const ofLayers = "layers"
+// These stand for suffixes, and pick the tables of stages and merged layers, or the blob files with the stages' pages.
+const ofLayers, ofPages = "layers", "pages"
 
 func (w *world) layerTables() (files []string) {
 	levels, err := w.node.db.SSTables(pebble.WithKeyRangeFilter([]byte{0x40}, []byte{0xc0}))
@@ -153,8 +155,10 @@ func (w *world) layerTables() (files []string) {
 }
 
 // packFiles leaves out the blob files of stages, whose keys come after those of all shards.
-func (w *world) packFiles() (files []string) {
-	levels, err := w.node.db.SSTables(pebble.WithKeyRangeFilter([]byte{0}, []byte{1}))
+func (w *world) packFiles() []string { return w.blobFiles(0, 1) }
+
+func (w *world) blobFiles(from, to byte) (files []string) {
+	levels, err := w.node.db.SSTables(pebble.WithKeyRangeFilter([]byte{from}, []byte{to}))
 	require.NoError(w.t, err)
 	for _, table := range slices.Concat(levels...) {
 		for _, id := range table.GetBlobReferenceFiles() {
@@ -372,13 +376,24 @@ func TestALoneNodeRepairsAFlippedByte(t *testing.T) {
 // Wherever the damage is, it reports it and answers rightly, or else says why it does not start.
 func TestALoneNodeSaysWhatItCannotRepair(t *testing.T) {
 	t.Parallel()
+	// The largest table has the shards' small rows, which lie so close together here that any may be needed.
+	for suffix, mustStart := range map[string]int32{ofLayers: 6, ofPages: 7, ".sst": 0} {
+		t.Run(suffix, func(t *testing.T) { damageEachEighth(t, suffix, mustStart) })
+	}
+}
+
+func damageEachEighth(t *testing.T, suffix string, mustStart int32) {
 	var started atomic.Int32
-	t.Cleanup(func() { require.GreaterOrEqual(t, started.Load(), int32(4), "few rows are needed to start") })
+	t.Cleanup(func() { require.GreaterOrEqual(t, started.Load(), mustStart, "few rows are needed to start") })
 	for eighths := 1; eighths < 8; eighths++ {
+		if suffix == ofLayers && eighths == 7 {
+			break // The rows of so small a table have ended.
+		}
 		t.Run(fmt.Sprint(eighths, " eighths"), func(t *testing.T) {
 			w := newWorld(t, sized(29, 8, 1000), quiet)
+			w.node.merger.SpareRate.Store(-1) // The stages are to stay.
 			w.converge()
-			w.flipAt(".sst", eighths)
+			w.flipAt(suffix, eighths)
 			scrubbing(&w.cfg)
 			node, err := Start(t.Context(), w.cfg)
 			if err != nil {
@@ -503,7 +518,7 @@ func TestAReplicaWithWrongRowsIsRebuiltFromItsPeers(t *testing.T) {
 }
 
 func TestAFlippedByteIsNeverServedByOneOfThree(t *testing.T) {
-	for _, suffix := range []string{".blob", ".sst"} {
+	for _, suffix := range []string{".blob", ".sst", ofLayers} {
 		t.Run(suffix, func(t *testing.T) {
 			nodes := newWorld(t, sized(27, 8, 1000), quiet).trio()
 			victim := nodes[2]
