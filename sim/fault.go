@@ -207,6 +207,9 @@ func (n *Network) InjectOnRepos(spec Fault) ([]int, error) {
 	if err := spec.validate(c, len(n.hosts)); err != nil {
 		return nil, err
 	}
+	if spec.Kind == "delete" {
+		n.deletedByHand.Store(true)
+	}
 	f := n.register(spec)
 	f.cause = cause
 	err := n.apply(f)

@@ -23,12 +23,12 @@ func (n *Network) play(ctx context.Context, start time.Time) error {
 		return errors.New("sim: the network has been played already")
 	}
 	ctx, cancel := syncx.Within(ctx, n.ctx)
-	defer cancel()
-	if n.cfg.Directory.StaysBusy {
-		n.directory.keepBusy(n.ctx)
-	} else {
-		n.directory.keepBusy(ctx)
-	}
+	n.directory.keepBusy(ctx)
+	defer func() {
+		if cancel(); n.cfg.Directory.StaysBusy || n.deletedByHand.Load() {
+			n.directory.keepBusy(n.ctx)
+		}
+	}()
 	if len(n.remotes) > 0 {
 		return n.playRemotely(ctx, start)
 	}
