@@ -17,10 +17,18 @@ func TestAnAudienceIsOwedWhatTheFeedHasShownAndNothingEarly(t *testing.T) {
 	feed := NewLedger(net, "test", Heads, &Verdict{})
 	feed.Deliver(rightFeed(account))
 	feed.Close()
+	// Subjects depend on the date, and any account's withdrawal excuses a count that is one lower.
+	withdrawn := map[string]bool{}
+	for _, other := range net.Changed() {
+		for e := range other.Edits {
+			if e.Delta < 0 {
+				withdrawn[string(e.Record(nil).Subject)] = true
+			}
+		}
+	}
 	edits := slices.Collect(account.Edits)
 	i := slices.IndexFunc(edits, func(e sim.Edit) bool {
-		stays := !slices.ContainsFunc(edits, func(other sim.Edit) bool { return other.Key == e.Key && other.Delta < 0 })
-		return stays && !e.At.IsZero() && e.Key.Collection() == repo.Like
+		return !e.At.IsZero() && e.Key.Collection() == repo.Like && !withdrawn[string(e.Record(nil).Subject)]
 	})
 	like, record := edits[i], recordFact(account.Index, edits[i].Key)
 	arrival, _ := feed.view(account.Index).arrivalOf(like.Rev)
