@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -21,6 +22,9 @@ var (
 // applyBatchBytes is where entries stop sharing a batch. Pebble publishes batches in order, so a
 // large one holds up every group's.
 const applyBatchBytes = 256 << 10
+
+// reusedBatchBytes lets the buffer of a full entry, which has grown by doubling, serve the next.
+const reusedBatchBytes = 2 << 20
 
 // applier writes one group's committed entries to the data store, on a goroutine of its own.
 type applier struct {
@@ -123,7 +127,7 @@ func (a *applier) run(wake syncx.Signal, done chan<- struct{}) {
 // commit applies one batch of entries, and returns those that are left.
 func (a *applier) commit(task applyTask, entries []*pb.Entry) []*pb.Entry {
 	g := a.group
-	b := g.host.cfg.DB.NewBatch()
+	b := g.host.cfg.DB.NewBatch(pebble.WithMaxRetainedSizeBytes(reusedBatchBytes))
 	own := 0
 	for ; len(entries) > 0 && b.Len() < applyBatchBytes; entries = entries[1:] {
 		e := entries[0]

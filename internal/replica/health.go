@@ -106,8 +106,8 @@ func (h *Host) checkHealth() {
 		health.Strain = "writing the log is behind"
 	case h.gauges.applyBacklog.Load() > strainedBacklog:
 		health.Strain = "applying entries is behind"
-	case metrics.MemTable.Count >= strainedMemtables && metrics.Flush.NumInProgress > 0:
-		// With no flush running, they are only the small memtables that Pebble starts with.
+	case metrics.MemTable.Count >= strainedMemtables && metrics.Flush.NumInProgress > 0 && metrics.Flush.Count > 0:
+		// With no flush running, or in the first, they are only the small memtables that Pebble starts with.
 		health.Strain = "flushing is behind"
 	case compactionIsBehind(metrics):
 		health.Strain = "compaction is behind"
