@@ -20,6 +20,8 @@ const (
 	lateAfter, closeBehind = 5 * time.Second, 2 * time.Second
 	// A stream ends once nothing has called for it for endAfter.
 	endAfter = 5 * time.Second
+	// A stream that was never ahead of the relays for leastLead was opened for a host that had only paused.
+	leastLead = 3 * tick
 	// A host that shows nothing that the relays lack for quietAfter is quiet. Its listing then starts no stream for retryAfter.
 	quietAfter, retryAfter = 30 * time.Second, 2 * time.Minute
 	// A host counts as dropped from droppedAfter a commit that no relay has brought, for droppedFor. Its stream stays open for forgetAfter.
@@ -255,6 +257,8 @@ func (d *decider) tend(st *stream, now time.Time) {
 	ahead := state.Newest > h.newest && (!carried || state.Newest.Time().Sub(h.newest.Time()) > closeBehind)
 	if !ahead {
 		st.evenAt = now
+	} else if now.Sub(st.evenAt) >= leastLead {
+		st.hasLed = true
 	}
 	// Relays that are working off a backlog have yet to show what they do with the host's next commit.
 	relaysFail := outage || now.Sub(d.lateAt) < endAfter && !state.listening
@@ -273,10 +277,11 @@ func (d *decider) tend(st *stream, now time.Time) {
 		d.Logger.Warn("the relays do not bring a host's commits", "host", st.host, "reading_its_stream", state.connected)
 	}
 
+	needless := carried && !st.sure.Load() && (state.listening || !st.hasLed && !st.neededAt.Equal(now))
 	if st.owner.ctx.Err() != nil || d.Hosts.Banned(st.host) {
 		d.end(st, now)
 		h.endedAt = time.Time{}
-	} else if now.Sub(st.neededAt) >= endAfter || carried && state.listening && !st.sure.Load() {
+	} else if now.Sub(st.neededAt) >= endAfter || needless {
 		d.end(st, now)
 		if h.wasQuiet = !state.fresh && st.sure.Load() && st.comparison == nil && now.Sub(d.outageAt) > retryAfter; state.fresh {
 			h.falseAlarms = 0

@@ -51,6 +51,7 @@ type stream struct {
 
 	// These belong to the decider: when the stream was last called for, and when the relays last had all that it has.
 	neededAt, evenAt time.Time
+	hasLed           bool        // them, for leastLead
 	comparison       *comparison // nil unless it was opened for one
 
 	// These belong to run.
