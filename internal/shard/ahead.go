@@ -1,17 +1,22 @@
 package shard
 
 import (
+	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// Four fifths of a commit's cost is checks that need nothing of the repo but
-// its key. When commits queue for one repo, those checks run on other cores
-// while they wait. Otherwise one core would cap a repo at 5,000 commits a
-// second, and working off an inbox would take nearly as long as filling it.
+// Most of a commit's cost is checks that need nothing of the repo but its key. So they are made before the
+// commit's turn in the repo's queue, on any core. Otherwise one core would cap a repo at 5,000 commits a second,
+// and working off an inbox would take nearly as long as filling it. The key is a guess, which the queue tests.
+
+// runFrames live commits are checked one after another, which takes about a millisecond. They share
+// one turn, and the signatures' code and tables stay in the core's cache.
+const runFrames = 16
 
 // repairHeadStart is how much earlier than others a repo gets its turns while commits wait in its
 // inbox. Each step of a repair queues behind the repo's checks, so it would bear a busy node's lag many times over.
@@ -19,16 +24,64 @@ const repairHeadStart = 2 * time.Second
 
 // checkHints is what those who queue a repo's commits may know of it.
 type checkHints struct {
-	key       verify.Key // empty unless its commits are being checked
-	rev       atp.Rev    // commits up to it are repeats
-	headStart time.Duration
+	key verify.Key // empty unless its commits are being checked
+	rev atp.Rev    // commits up to it are repeats
 }
 
 func (r *repo) look() checkHints {
 	if r.Deferring() || r.awaitsLookup() {
 		return checkHints{}
 	}
-	return checkHints{r.Key, r.Rev, r.headStart()}
+	return checkHints{r.Key, r.Rev}
+}
+
+// hintsFor reads no disk.
+func (l *Leader) hintsFor(did string) checkHints {
+	l.mu.Lock()
+	if r := l.repos[did]; r != nil && r.hints.key != "" {
+		defer l.mu.Unlock()
+		return r.hints
+	}
+	l.mu.Unlock()
+	var r repo
+	if r.State, _ = l.states.Get(did); !r.Loaded() {
+		return checkHints{}
+	}
+	return r.look()
+}
+
+// checkInRuns returns a function that waits for each frame's event, which is nil if the frame is malformed.
+func (l *Leader) checkInRuns(frames []firehose.Frame) (event func(i int) *verify.Event) {
+	events := make([]*verify.Event, len(frames))
+	var waits []func()
+	for first := 0; first < len(frames); first += runFrames {
+		check := func() { l.checkRun(frames[first:min(first+runFrames, len(frames))], events[first:]) }
+		if first == 0 {
+			waits = append(waits, sync.OnceFunc(func() { l.env.Pacer.Turn(frames[0].At, check) }))
+		} else {
+			waits = append(waits, l.env.Pacer.CheckAhead(frames[first].At, check))
+		}
+	}
+	return func(i int) *verify.Event {
+		waits[i/runFrames]()
+		return events[i]
+	}
+}
+
+func (l *Leader) checkRun(frames []firehose.Frame, events []*verify.Event) {
+	var keys [runFrames]verify.Key
+	for i, f := range frames {
+		if ev, err := verify.ParseEvent(f.Data); err == nil {
+			if events[i] = ev; ev.Kind == verify.KindCommit {
+				keys[i] = l.hintsFor(ev.DID).keyFor(ev)
+			}
+		}
+	}
+	for i, key := range keys {
+		if key != "" {
+			events[i].Prepare(key)
+		}
+	}
 }
 
 // keyFor returns the key to check ev with, or none if the checks would be wasted.

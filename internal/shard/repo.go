@@ -80,14 +80,12 @@ func (l *Leader) enqueue(did string, m message) *repo {
 	return r
 }
 
-// isRunning reports whether a repo's queue is at work, and if so how to check its next commits.
-func (l *Leader) isRunning(did string) (bool, checkHints) {
+// isRunning reports whether a repo's queue is at work.
+func (l *Leader) isRunning(did string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if r := l.repos[did]; r != nil && r.running {
-		return true, r.hints
-	}
-	return false, checkHints{}
+	r := l.repos[did]
+	return r != nil && r.running
 }
 
 // call runs step on a repo's queue. It returns the entry after which the store

@@ -125,9 +125,10 @@ func (s *stream) open() (cursor atp.Seq, lost bool) {
 // deal queues a batch's frames for their repos, as far as room allows at a time.
 func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes int64) error {
 	l, b := s.l, s.begin(batch)
+	event := l.checkInRuns(batch.Frames)
 	for i, f := range batch.Frames {
-		ev, err := verify.ParseEvent(f.Data)
-		if err != nil {
+		ev := event(i)
+		if ev == nil {
 			l.env.Stats.Rejected.Add(1)
 			s.finish(b)
 			continue
@@ -138,20 +139,13 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 			l.env.Pacer.Arrived(s.source.Origin, clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
 		}
 		weight := int64(len(f.Data))
-		running, hints := l.isRunning(ev.DID)
-		if !running {
+		if !l.isRunning(ev.DID) {
 			weight = max(weight, roomBytes/reposInHand)
 		}
 		if err := room.Acquire(l.ctx, weight); err != nil {
 			return err
 		}
-		checked := l.checkAhead(ev, hints.keyFor(ev), f.At.Add(-hints.headStart))
-		l.send(ev.DID, message{func(r *repo) {
-			if !r.skipsChecks(ev) {
-				checked()
-			}
-			r.take(s.source.Origin, ev, f)
-		}, func(*entry.Ticket) {
+		l.send(ev.DID, message{func(r *repo) { r.take(s.source.Origin, ev, f) }, func(*entry.Ticket) {
 			room.Release(weight)
 			s.finish(b)
 		}})
