@@ -1,0 +1,58 @@
+# One beat for a live commit
+
+**Problem.** A commit on 100,000 repos cost three nodes 421 to 435 µs at 15,000 a second, against a floor of 125. Nothing that came after 137e834 had changed that: 26aa830f took 424 to 447.
+A review had found 642 on a scale model. Costs for each second, and not for each commit, weigh more there, and our own model on four cores gave 949.
+
+In that model's profile 420 µs were the network, the scheduler, the log, the stream's reader and Raft, with no hot function among them.
+They are paid for each step: a read every 2 ms, a wake-up of the shards every 10 ms, and an entry every 20 ms, which held five commits.
+
+## The beat
+
+A busy stream is now read once in 40 ms, 10 ms before the entries close. Nothing else keeps the beat. Entries still close on multiples of 20 ms, but every other one is now empty and does not exist.
+So a commit that misses its entry waits 20 ms and not 40, and backfill's many small waits are as short as before.
+
+| Where frames wait | |
+|---|---|
+| In the kernel | 40 ms of a burst are 3.3 MB. That is about all of a default receive buffer, so a distant relay would be held up. Not built. |
+| In the ring, after they are parsed | Their arrival would be up to 40 ms old for the pacer, the turns and fitness, each of which would need telling. Not built. |
+| **Under the WebSocket** (kept) | One more copy. The socket is emptied for each megabyte, and the frames arrive when the beat ends. |
+
+The pacer judged a stream's age by each batch's first frame, which is now a beat old. It takes the last. A node's own figure for lag begins at arrival, and so leaves the beat out.
+
+The log and each lane used to act on the first write at once and then pause. All groups speak at the same moment, so each step took two syncs or two packets. They now pause first, if the last batch was shared.
+
+These are 2 s windows inside three runs of `scenarios/cost.sh commit`, six for each row in random order. All have bundles of app rows and the runs of checks below.
+A flush or a merge moves such a window by a third, so only the large differences count.
+
+| Beat | Pause first | µs a commit: mean, range | From the relay until the entry closes, by arithmetic |
+|---|---|---|---|
+| None | No | 392, 304 to 505 | 0 to 22 ms |
+| None | Yes | 342, 304 to 388 | The same; and 1 ms at each of three steps after it |
+| 40 ms | No | 328, 228 to 427 | 10 to 50 ms |
+| **40 ms** | **Yes** | **281, 194 to 382** | |
+| 80 ms | Yes | 289, 210 to 422 | 10 to 110 ms, since 10 ms no longer hold the checks |
+
+We had planned a beat that grows while no backfill runs. The last row ended that.
+
+## Runs of checks
+
+On a busy node each commit took a turn, and so a goroutine, of its own. With a beat a shard has ten to fifty frames at once. It now checks sixteen in one turn, with a key from memory, before they join their queues.
+That is the convoy which [once gained nothing](commit-cpu.md), when batches were small and the signature was twice as slow. It replaces the stream's old check ahead.
+
+| One node and a Tap client | Before | After |
+|---|---|---|
+| Two cores at 12,000 commits/s: a whole commit, in signatures | 2.81, 2.70 | 2.48, 2.45 |
+| Eight cores at 56,000: µs a commit, and p99 | 207 and 3.8 s; 176 and 3.2 s; 148 and 2.4 s | Over 5 s; 131 and 0.45 s; 139 and 2.7 s |
+
+**Wrong guess.** We expected the signature itself to gain, with its tables in the cache. It did not.
+
+## A host that has only paused
+
+The Tap benchmark's profile had 13 µs a commit in hosts' own streams, where none should have been open. Its rest between two rates looks like a dropped host.
+When the commits resumed, a host's stream saw that before the relays' report came, and then read every frame again for at least 5 s. It now ends at once unless it has led the relays.
+On two cores that took a commit from 176 and 187 µs to 140, and p99 from over 3 s to 0.27 s, in one run.
+
+## A killed leader
+
+Followers met the refusal at once, but acted on it at their next tick, up to 100 ms later. Acting at once lost one election in twenty, in virtual time:
+the pre-vote reached the other follower before the refusal did, and the next try came ticks later. So a follower keeps the last pre-vote that it has passed over, and answers it then.
