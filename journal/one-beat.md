@@ -56,3 +56,34 @@ On two cores that took a commit from 176 and 187 µs to 140, and p99 from over 3
 
 Followers met the refusal at once, but acted on it at their next tick, up to 100 ms later. Acting at once lost one election in twenty, in virtual time:
 the pre-vote reached the other follower before the refusal did, and the next try came ticks later. So a follower keeps the last pre-vote that it has passed over, and answers it then.
+
+## TLS
+
+Each record of 16 KB was a system call at both ends. A connection's records now go to the kernel, and come from it, many at a time. That was not timed by itself.
+
+## Tried and dropped: no answer to the news of a commit
+
+Raft tells followers of each commit by an empty append, and they acknowledge it. That is a quarter of all messages, so followers were made to skip an answer that only repeats their last (NOTICE).
+Its six windows had a mean of 247 µs, from 173 to 310, against 281. On four cores two windows gave 387 and 436, against 368 and 424. So no gain was shown, and all of Raft is only 13 to 17 µs there.
+
+Three fault tests then left a replica behind for good, and pass without it. By reading, a probe carries no entries either, and its commit index is beyond the follower's log, so every probe looked like news.
+Sending no such append at all gave 362 and 463, and would make feeds and reads on followers a beat late.
+
+## 80,000 commits a second on eight cores
+
+That is 100 µs a commit with no core ever idle. This is one node with a Tap client, on two cores at 12,000 a second.
+
+| Step | µs |
+|---|---|
+| The signature | 55 |
+| The proof and the commit's block | 21 |
+| Reading the change log, rendering, sending and acks | 13 |
+| The change, old records and the state | 13 |
+| The stream, and the repos' queues | 11 |
+| Entries, Raft, its log and the store | 8 |
+| The scheduler and the collector | 9 |
+| The rest | 2 |
+| All | 132 |
+
+The checks alone take 76, so the other 56 would have to fit in 24. The beat and the runs were the redesign of that part, and no function of ours in what is left takes 2 µs.
+So the target needs a faster signature: tables for each key, or shared inversions. Both mean writing cryptography.
