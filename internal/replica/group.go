@@ -79,6 +79,7 @@ type group struct {
 	skimming      bool            // Raft is reading the log for a probe
 	doubt         doubt
 	rounds        rounds
+	notices       notices
 	timers
 }
 
@@ -420,7 +421,9 @@ func (g *group) send(m *pb.Message) {
 		m.Index, m.LogTerm = m.Snapshot.Metadata.Index, m.Snapshot.Metadata.Term
 	case pb.MsgAppResp:
 		if !m.GetReject() {
-			g.doubt.noteAck(m)
+			if g.doubt.noteAck(m); !g.notices.wanted(m) {
+				return
+			}
 		}
 	}
 	g.host.send(g.id, m)
