@@ -79,7 +79,6 @@ type group struct {
 	skimming      bool            // Raft is reading the log for a probe
 	doubt         doubt
 	rounds        rounds
-	notices       notices
 	timers
 }
 
@@ -421,9 +420,7 @@ func (g *group) send(m *pb.Message) {
 		m.Index, m.LogTerm = m.Snapshot.Metadata.Index, m.Snapshot.Metadata.Term
 	case pb.MsgAppResp:
 		if !m.GetReject() {
-			if g.doubt.noteAck(m); !g.notices.wanted(m) {
-				return
-			}
+			g.doubt.noteAck(m)
 		}
 	}
 	g.host.send(g.id, m)

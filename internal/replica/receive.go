@@ -32,7 +32,6 @@ func (g *group) receive(m *pb.Message) {
 		if !g.takes(m) {
 			return
 		}
-		g.noteAppend(m)
 	case pb.MsgHeartbeat:
 		g.heardLeader(m)
 		g.checkHeartbeat(m)
