@@ -63,7 +63,7 @@ Each record of 16 KB was a system call at both ends. A connection's records now 
 
 ## Tried and dropped: no answer to the news of a commit
 
-Raft tells followers of each commit by an empty append, and they acknowledge it. That is a quarter of all messages, so followers were made to skip an answer that only repeats their last (NOTICE).
+Raft tells followers of each commit by an empty append, and they acknowledge it. That is a quarter of all messages, so followers were made to skip an answer that only repeats their last.
 Its six windows had a mean of 247 µs, from 173 to 310, against 281. On four cores two windows gave 387 and 436, against 368 and 424. So no gain was shown, and all of Raft is only 13 to 17 µs there.
 
 Three fault tests then left a replica behind for good, and pass without it. By reading, a probe carries no entries either, and its commit index is beyond the follower's log, so every probe looked like news.
