@@ -14,6 +14,9 @@ start() { # place, command...
 	"${pin[@]}" "${@:2}" >"$dir/log$1" 2>&1 &
 	pids+=($!)
 }
+check_running() { # Given several processes, kill succeeds if any is left.
+	for pid in "${pids[@]}"; do kill -0 "$pid" || { tail "$dir"/log*; exit 1; }; done
+}
 status() { curl -sf "http://127.0.0.1:$((PORT + 500))/v1/status" | jq -e "$1"; }
 sum() { # awk program, file under /proc/PID
 	for pid in "${pids[@]:1}"; do cat "/proc/$pid/$2"; done | awk "$1"' END { printf "%.0f", n }'
@@ -27,7 +30,7 @@ report() {
 }
 
 start "$NODES" "$atsim" serve --seed "$SEED" --repos "$REPOS" --max-records 60000 --hosts 90 --delay 24h --base-port "$PORT"
-until curl -s -o /dev/null "http://127.0.0.1:$PORT/"; do sleep 0.1; done
+until curl -s -o /dev/null "http://127.0.0.1:$PORT/"; do check_running; sleep 0.1; done
 peers=$(seq -s, -f '127.0.0.1:%.0f' $((PORT + 600)) $((PORT + 599 + NODES)))
 began=$(date +%s.%N)
 for ((i = 0; i < NODES; i++)); do
@@ -36,7 +39,7 @@ for ((i = 0; i < NODES; i++)); do
 		--relay "http://127.0.0.1:$PORT" --plc "http://127.0.0.1:$((PORT + 2))"
 done
 until status "[.nodes[].loads] | add >= $REPOS" >/dev/null; do
-	kill -0 "${pids[@]}" || { tail "$dir"/log*; exit 1; }
+	check_running
 	sleep 0.25
 done
 seconds=$(date +%s.%N | awk "{ print \$1 - $began }")
