@@ -66,3 +66,72 @@ The price is eight more layers in a loading shard. They have filters, so counts 
 | All cores for loads, with twice the window and the slots | Full: 987,000 records/s against 991,000 |
 | Making each merge once, and shipping it | Not built. Merges are now 8% of a load, of which it could save two thirds. It saves no writes, and those are the limit. |
 | Sending repos of up to 1,900 records through the open layer | Not built. By arithmetic their rows would cost four times the bytes. |
+
+## At full size, the disk is the limit
+
+`load.sh`, one run each on one seed of 49.7M records, before the change to 2 MB:
+
+| | Records/s | CPU, µs | Written, B | Kept, B | Peak, MB |
+|---|---|---|---|---|---|
+| The third release | 673,000 | 21.9 | 433 | 173 | 2,338 |
+| With the changes | 991,000 | 13.2 | 333 | 151 | 2,117 |
+| Ratio; aim | 1.47; 2 | 0.60; 0.5 | 0.77; 0.6 | 0.87; 0.8 | |
+| Profile-guided and on all cores | 987,000 | 13.0 | 339 | 150 | 2,365 |
+| That, with its files in memory | 1,555,000 | 11.9 | | 152 | 2,388 |
+
+Both builds wrote 0.9 to 1.0 GB/s, and waited for a strained replica in most samples. In memory the steady rate was 2.0M records/s, on 21 of the 24 cores.
+What is kept fell mostly through columns.
+
+A record is 84 B of pack and 48 B of stage. Both are written to the log and again at the flush, which makes 264 B, or 0.61 of the release, before any merge.
+So the aim needs bulk data to pass the log by. As a bound, a small run whose log dropped all but 16 KB of each write wrote **155 B against 318,** at the same CPU.
+Of that difference about 26 B seems to be only the kernel's way of counting large pages that are dirtied again.
+
+**A design for it, not built.** The leader sends a large change's parts straight to each replica's store, and publishes it once *every* member has flushed them. If one is slow or away, the parts go through the log as now.
+The entry that publishes names its parts, and a replica that lacks them, as after a return to an old disk, must take a snapshot.
+The hard cases are a snapshot or a change of members between the flush and that entry. Each load would also wait for a flush.
+
+## At depth
+
+The [scale model](scale-model.md) without packs, with Larkfeed's version 4, one run each on busy cores. It was not run at 16 billion records.
+
+| Stands for | Store's CPU, µs: before; after | Files, B | Layers | Count, ms | Search, ms |
+|---|---|---|---|---|---|
+| 0.13 billion | 4.1; 1.2 | 203; 117 | 3; 32 | 2.1; 3.3 | 19; 150 |
+| 0.26 | 2.9; 1.7 | 184; 146 | 9; 40 | 4.1; 5.1 | 45; 179 |
+| 0.5 | 5.2; 2.7 | 278; 209 | 2; 49 | 1.7; 3.4 | 15; 95 |
+| 1 | 5.1; 2.8 | 237; 226 | 41; 3 | 8.6; 3.2 | 135; 24 |
+| 2 | 4.9; 3.6 | 258; 293 | 29; 23 | 6.2; 3.2 | 75; 59 |
+| At rest | | 64; 1 | 1; 2 | 1.8; 2.1 | 19; 21 |
+
+Reads follow the number of layers, which swings with each wide merge. Over the whole load the files were the same, 247 B, but the new rule had just made a large merge that the old one still owed.
+Erasure and rebuilds were not timed.
+
+## `burst/wide`
+
+A commit is timed once its repo is loaded, and 75% must be. Each line is one run. All but the last were cut off after their traffic, and the first three after 50 s of it.
+
+| | Timed | Records/s under traffic | p99 lag, s |
+|---|---|---|---|
+| Before, 50 s | 48% | | 0.12 |
+| No merges at all, 50 s | 58% | | 0.16 |
+| That, with a share of at least 4 cores | 61% | | 0.26 |
+| The third release | 49% | 381,000 | 0.13 |
+| Cheaper loads and a cheaper simulator, profile-guided | 66% | 568,000 | 0.22 |
+| That on all cores, with hardly any turns for idle repos | 65% | 547,000 | 0.15 |
+| All changes, and Larkfeed's version 4 | **73%** | 606,000 | 0.39 |
+
+The last passed every other check. Another run of it timed 46% and lagged 5.6 s, but its cores waited 1,200 s for their host.
+
+**With no merges it still failed, because the simulator was full.** It spent about 6 µs on a record: it made and hashed each once for the export, and again for the check.
+It now keeps busy repos' hashes, at 33 B a record and 2 GB at most. With the collector's headroom, its peak in this scenario went from 7 GB to 12 or more.
+It also keeps three cores from bulk work only while the traffic needs them.
+
+**The order of loads has little to give here.** Past the 300 busiest, a repo's size falls with its rank just as its commits do. So any million records of committing repos buy 1.9% of the commits.
+By arithmetic, finer classes would gain a point or two. Nothing says how large a repo is before its download.
+
+**Then the disk.** In most runs it slowed down for about 20 s, once some 20 GB had been written. The pacer took that for its own doing, and cut loads to a third while half of the cores idled.
+It now leaves a quarter of the cores to repos that are committing, until lateness passes 100 ms: their commits are later than any that a load delays.
+Through the slow spell the nodes then loaded 480,000 to 700,000 records/s, against 330,000 to 400,000. **The price is lag:** a p99 of 0.39 s in that spell, where the aim is 0.1.
+That run also had the 2 MB parts, which may be some of both. The two were not measured apart.
+
+A p99 of 0.1 s cannot be shown with this simulator yet. Its own lateness had a p99 of 0.07 to 0.09 s in all but one of these runs, for a reason that I did not find.
