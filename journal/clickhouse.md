@@ -45,3 +45,4 @@ Staging also gives a large repo somewhere to wait, and lets the server work out 
 - A test's view that calls `throwIf` into a `Null` table did not fail the insert. It needed a real table.
 - The tests' front first gave chDB binary rows after the statement. That worked until a timestamp held two newline bytes, where its client takes the data to end. Rows now go through a file.
 - A deletion's marker first kept the old record, which the views never show. The erasure test found it on disk.
+- A purge's deletes were first skipped after netting. If the account returned in the same run, a delete and a create netted to an update, and views lost the record. A second reader found that; they are now skipped before.

@@ -151,7 +151,8 @@ func (f *fixture) failEachWrite(landsAt int) {
 		a, b := fmt.Sprint(`a'\`, round), fmt.Sprint("b", round)
 		feed := []client.Change{
 			change("snapshot", a, "1 - u", "2 - v", "3 - v"), change("snapshot", b, "1 - u", "2 - v"), change("commit", a, "1 u w", "3 v -"),
-			change("commit", a, "4 - w", "1 w u"), change("purge", b, "1 u -"), change("replace", a, "1 - x", "5 - w"), change("commit", a, "5 w y"),
+			change("commit", a, "4 - w", "1 w u"), change("purge", b, "1 u -"), change("replace", a, "1 - w"), change("commit", a, "1 w y"),
+			change("snapshot", b, "1 - x"),
 		}
 		feed[5].Handle = "last.test"
 		play := func(s *session, ends ...int) error {

@@ -116,9 +116,6 @@ func encodeStep(b batch, repos []sink.Repo, writes []sink.Write) []byte {
 		add(0, r.Last, &client.Op{}, "", nil, nil, r)
 	}
 	for _, w := range writes {
-		if w.Change.Kind == "purge" {
-			continue // Its repo was emptied.
-		}
 		if op := w.First; op.Action != "create" {
 			add(-1, w.Change, op, op.Prev, op.Old, op.OldCBOR, sink.Repo{})
 		}

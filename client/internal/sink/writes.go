@@ -39,7 +39,7 @@ func NetWrites(changes []client.Change) []Write {
 	index, writes := map[[2]string]int{}, make([]Write, 0, ops)
 	for at := range changes {
 		c := &changes[at]
-		if at < lastEmptied[c.DID] {
+		if at < lastEmptied[c.DID] || c.Kind == "purge" {
 			continue
 		}
 		// A snapshot has each path once, so a first load needs no index.

@@ -33,6 +33,16 @@ func TestAReplacementVoidsTheWritesBeforeIt(t *testing.T) {
 	require.Equal(t, []string{"a"}, emptied(changes))
 }
 
+func TestAPurgesDeletesAreLeftToTheEmptying(t *testing.T) {
+	for _, continues := range []bool{false, true} {
+		changes := []client.Change{
+			{DID: "a", Kind: "purge", Continues: continues, Ops: []client.Op{{Action: "delete", Path: "c/1"}, {Action: "delete", Path: "c/2"}}},
+			{DID: "a", Kind: "snapshot", Ops: []client.Op{{Action: "create", Path: "c/1"}}},
+		}
+		require.Equal(t, []Write{only(&changes[1])}, NetWrites(changes))
+	}
+}
+
 func only(c *client.Change) Write { return Write{c, &c.Ops[0], &c.Ops[0]} }
 
 func emptied(changes []client.Change) (dids []string) {
