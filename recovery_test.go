@@ -20,6 +20,7 @@ import (
 
 // keeper is a consumer that keeps each repo's status and records.
 type keeper struct {
+	caughtUp bool // in its latest connection
 	o        *outsider
 	name     string
 	cursor   string
@@ -41,9 +42,10 @@ func (k *keeper) readUntil(done func() bool) {
 	conn, err := client.Feed{Name: k.name, Replace: true}.Dial(ctx, k.o.Addr(), k.cursor)
 	require.NoError(t, err)
 	defer conn.Close()
-	for k.cursor = ""; k.cursor == "" || !done(); {
+	for k.cursor, k.caughtUp = "", false; k.cursor == "" || !done(); {
 		msg, err := conn.Next()
 		require.NoError(t, err, k.name)
+		k.caughtUp = k.caughtUp || msg.CaughtUp
 		for _, c := range msg.Changes {
 			if c.Kind == "replace" && !c.Continues {
 				k.records[c.DID], k.replaced = nil, k.replaced+1
@@ -80,7 +82,8 @@ func TestAConsumerEndsExactAfterARestoreThatLostWhatTheNetworkDoesNotRepeat(t *t
 	require.NoError(t, o.Untrack(t.Context(), []string{untracked}))
 	late, lateByAck := o.keeper("late"), o.keeper("late-ack")
 	for _, k := range []*keeper{withCursor, byAck} {
-		k.readUntil(func() bool { return k.status[hidden] == "deactivated" && len(k.records[untracked]) == 0 })
+		// Only then has its cursor left the backup behind in every shard.
+		k.readUntil(func() bool { return k.caughtUp && k.status[hidden] == "deactivated" && len(k.records[untracked]) == 0 })
 	}
 	for _, k := range []*keeper{late, lateByAck} {
 		k.readUntil(func() bool { return len(k.status) == repos-2 })
@@ -107,6 +110,9 @@ func TestAConsumerEndsExactAfterARestoreThatLostWhatTheNetworkDoesNotRepeat(t *t
 			listed := o.consumer(k.name)
 			return maps.Equal(k.status, model.status) && maps.EqualFunc(k.records, model.records, maps.Equal) && !listed.Loading && !listed.Restored
 		})
+	}
+	if withCursor.replaced < repos {
+		withCursor.readUntil(func() bool { return withCursor.caughtUp })
 	}
 	require.Equal(t, repos, withCursor.replaced, "it may have had any of them")
 }
