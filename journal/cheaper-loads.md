@@ -82,6 +82,13 @@ The price is eight more layers in a loading shard. They have filters, so counts 
 Both builds wrote 0.9 to 1.0 GB/s, and waited for a strained replica in most samples. In memory the steady rate was 2.0M records/s, on 21 of the 24 cores.
 What is kept fell mostly through columns.
 
+Small runs with every change, alternating with the release on three seeds. The five cores are the limit there.
+
+| | Records/s, thousands | CPU, µs | Written, B | Kept, B |
+|---|---|---|---|---|
+| The third release | 220; 185; 187 | 17.5; 21.1; 20.8 | 426; 424; 431 | 172; 177; 181 |
+| Now | 276; 245; 245 | 12.3; 13.4; 14.0 | 331; 321; 325 | 146; 138; 136 |
+
 A record is 84 B of pack and 48 B of stage. Both are written to the log and again at the flush, which makes 264 B, or 0.61 of the release, before any merge.
 So the aim needs bulk data to pass the log by. As a bound, a small run whose log dropped all but 16 KB of each write wrote **155 B against 318,** at the same CPU.
 Of that difference about 26 B seems to be only the kernel's way of counting large pages that are dirtied again.
