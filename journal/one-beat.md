@@ -63,10 +63,10 @@ Each record of 16 KB was a system call at both ends. A connection's records now 
 
 ## Tried and dropped: no answer to the news of a commit
 
-Raft tells followers of each commit by an empty append, and they acknowledge it. That is a quarter of all messages, so followers were made to skip an answer that only repeats their last.
+Raft tells followers of each commit by an empty append, and they acknowledge it. That is a quarter of all messages, so followers were made to skip an answer that only repeats their last (e4f568db).
 Its six windows had a mean of 247 µs, from 173 to 310, against 281. On four cores two windows gave 387 and 436, against 368 and 424. So no gain was shown, and all of Raft is only 13 to 17 µs there.
 
-Three fault tests then left a replica behind for good, and pass without it. By reading, a probe carries no entries either, and its commit index is beyond the follower's log, so every probe looked like news.
+Three fault tests then timed out with replicas behind, and passed without it. By reading, a probe carries no entries either, and its commit index is beyond the follower's log, so every probe looked like news.
 Sending no such append at all gave 362 and 463, and would make feeds and reads on followers a beat late.
 
 ## 80,000 commits a second on eight cores
@@ -85,5 +85,21 @@ That is 100 µs a commit with no core ever idle. This is one node with a Tap cli
 | The rest | 2 |
 | All | 132 |
 
-The checks alone take 76, so the other 56 would have to fit in 24. The beat and the runs were the redesign of that part, and no function of ours in what is left takes 2 µs.
+The checks alone take 76, so the other 56 would have to fit in 24. The beat and the runs were the redesign of that part, and what is left has no hot function.
 So the target needs a faster signature: tables for each key, or shared inversions. Both mean writing cryptography.
+
+## Against the release
+
+The builds alternated on one 32-core machine, with one simulator, libsecp256k1 and Larkfeed's version 3. The first row is `FOR=20 scenarios/cost.sh commit`, and includes the bundles of app rows.
+The others are `atsim channel --repos 400 --active 200 --host-limit 100000 --rates 56000 --each 8s`.
+
+| | 137e834 | With all of the above | Target |
+|---|---|---|---|
+| A commit on three nodes | 456, 472, 450 µs | 363, 290, 307 µs: 0.67 of the median | Half |
+| One node and a Tap client: µs a commit | 147, 127, 166 | Not taken, 137, 131 | 100 |
+| Its p99 lag | 0.88, 0.21, 2.6 s | Over 5, 2.2, 0.45 s | |
+
+**Both targets are missed, and the lone node shows no gain.** It already closed an entry only every 100 ms at that rate. Two of six runs with the runs of checks passed 5 s, both on a busy host,
+but the release did well on a busier one. That is not explained.
+
+The commit's 20 s begin 10 s after the load, so they may include its last merges. No profile was taken at full size. The best 2 s window there took 194 µs, so flushes and merges are the next place to look.
