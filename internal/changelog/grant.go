@@ -101,6 +101,9 @@ func (r *reader) givePast(p *past, load uint32, at uint64, replace bool) error {
 	}
 	// A mark here is what an earlier reading decided, which the consumer's later positions rely on.
 	decided := mark.Withheld && mark.At == at
+	if mark.At == at { // It may have been stored at any time since.
+		r.Next.Seen = max(r.Next.Seen, r.log.Head)
+	}
 	switch {
 	case p.readable && !decided:
 		if err := r.send(p.head, at, r.records(p), fromCopy); err != nil {

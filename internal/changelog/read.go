@@ -190,7 +190,7 @@ func (r *reader) finish() {
 
 func (r *reader) begin() (err error) {
 	if r.Consumer.ID == 0 {
-		if r.Next.Log < r.log.Start {
+		if r.Next.Log < r.log.Start || !r.Follows(&r.log) {
 			return ErrLapsed
 		}
 		return nil

@@ -98,5 +98,11 @@ func (r *reader) checkTimeline() error {
 
 // Follows reports whether a request may be answered from the end of a log in memory.
 func (req *Request) Follows(log *store.ChangeLog) bool {
-	return req.Consumer.ID == 0 || req.From.Timeline == log.Timeline
+	if req.Consumer.ID == 0 { // Its position is a time, and has no timeline.
+		return max(req.From.Log, req.Excused) >= LastLoss(log)
+	}
+	return req.From.Timeline == log.Timeline
 }
+
+// LastLoss returns the position of the last restore, recovery or trusted disk, or 0.
+func LastLoss(log *store.ChangeLog) uint64 { return max(log.LostAt, log.Trusted) }

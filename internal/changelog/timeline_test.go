@@ -46,8 +46,11 @@ func TestACursorWhoseMarksAreLostIsRefused(t *testing.T) {
 		m.Change(app.Status, m.dids[0], nil)
 		m.Update(func(u changelog.Update, cs *changelog.Consumers) { _, _ = cs.Grant(u, c.name, 1) })
 		disk := m.backup()
-		for c.held.at.Loads == 0 {
-			c.read()
+		for range 1 + m.rng.IntN(2) { // A second reading finds the mark, and stores none.
+			require.NoError(m.t, c.connect())
+			for c.held.at.Loads == 0 {
+				c.read()
+			}
 		}
 		c.ack()
 		require.True(m.t, disk.has(c.saved.at.Log))
@@ -113,5 +116,31 @@ func TestAnUpgradeKeepsWhatFormat3KnewOfARestoreAndATrustedDisk(t *testing.T) {
 		require.ErrorIs(m.t, open("c0", 1, lost, inBackup.Named, false), changelog.ErrRestored)
 		require.NoError(m.t, open("c0", 1, lost, inBackup.Named, true))
 		require.ErrorIs(m.t, open("c0", 1, lost, lost, true), changelog.ErrRestored)
+	})
+}
+
+// A reader without a consumer, such as Jetstream's, would miss the deletes of records that it was sent in the lost time.
+func TestAReaderOfNewsLapsesAtLostWrites(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		m.commit(m.dids[0])
+		disk := m.backup()
+		m.commit(m.dids[0])
+		req := changelog.Request{From: changelog.Position{Log: m.head()}, MaxBytes: 1 << 20}
+		if m.chance(2) {
+			m.recover(disk)
+		} else {
+			m.goBack(disk, m.era)
+			m.doubtAcks(m.tick())
+		}
+		header, err := m.View.Header()
+		require.NoError(m.t, err)
+		require.False(m.t, req.Follows(&header.Changes))
+		_, err = m.Read(req)
+		require.ErrorIs(m.t, err, changelog.ErrLapsed)
+
+		req.Excused = m.head()
+		require.True(m.t, req.Follows(&header.Changes))
+		_, err = m.Read(req)
+		require.NoError(m.t, err)
 	})
 }

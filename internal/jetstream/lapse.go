@@ -7,11 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/feed"
 )
 
 const (
-	// LostHeader is in the answer to a handshake whose cursor is older than the log, than a restore, or than the resync of a damaged repo.
+	// LostHeader is in the answer to a handshake whose cursor is older than the log, than a loss of writes, or than the resync of a damaged repo.
 	// Its value is the time up to which events may be missing.
 	LostHeader = "Jetstream-Lost-Until"
 	// clampPatience is how long a handshake waits for a shard once another has answered. One that answers later, and has lost events, ends the connection.
@@ -34,7 +35,7 @@ func (h *Handler) clamp(ctx context.Context) (feed.Cursor, uint64) {
 			if err == nil { // Any shard knows when the mirror began, or was restored.
 				time.AfterFunc(clampPatience, cancel)
 			}
-			starts[shard].Log, whole[shard] = tail.Log.Start, max(tail.Log.Start, tail.Log.Began, tail.Log.LostAt, tail.Log.Unsure)
+			starts[shard].Log, whole[shard] = tail.Log.Start, max(tail.Log.Start, tail.Log.Began, changelog.LastLoss(&tail.Log), tail.Log.Unsure)
 		})
 	}
 	asking.Wait()
