@@ -96,12 +96,16 @@ func (a *Archive) putClaim(ctx context.Context, c Cluster) error {
 
 // lastHeartbeat takes the holder's claim for its first.
 func (a *Archive) lastHeartbeat(ctx context.Context, holderKey string) (last heartbeat, err error) {
-	if err = a.getJSON(ctx, heartbeatKey, &last); !errors.Is(err, fs.ErrNotExist) {
+	if err = a.getJSON(ctx, heartbeatKey, &last); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return last, err
 	}
 	var holder Cluster
-	err = a.getJSON(ctx, holderKey, &holder)
-	return heartbeat{holder.Since, holder.HeartbeatEvery}, err
+	if err = a.getJSON(ctx, holderKey, &holder); holder.Since.After(last.At) {
+		last = heartbeat{holder.Since, holder.HeartbeatEvery}
+	} else if errors.Is(err, ErrDamaged) && !last.At.IsZero() {
+		err = nil
+	}
+	return last, err
 }
 
 // checkStopped succeeds if no cluster has kept a schedule in the archive since c first looked.

@@ -22,3 +22,19 @@ func TestAClaimHoldsBeforeItsFirstHeartbeat(t *testing.T) {
 		require.ErrorContains(t, a.Claim(ctx, copied), "went on after")
 	})
 }
+
+func TestASuccessorsClaimHoldsBeforeItsFirstHeartbeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, a := t.Context(), &Archive{Bucket: new(membucket.Bucket)}
+		cluster := func(id string, rewound time.Duration) Cluster {
+			return Cluster{ID: id, Origin: "a", Rewound: rewound, HeartbeatEvery: time.Second}
+		}
+		successor, copied := cluster("b", 1), cluster("c", 2)
+		require.NoError(t, a.Heartbeat(ctx, cluster("a", 0)))
+		require.ErrorIs(t, a.Claim(ctx, successor), ErrUndecided)
+		require.ErrorIs(t, a.Claim(ctx, copied), ErrUndecided)
+		time.Sleep(missedHeartbeats * time.Second)
+		require.NoError(t, a.Claim(ctx, successor))
+		require.ErrorContains(t, a.Claim(ctx, copied), "went on after")
+	})
+}
