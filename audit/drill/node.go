@@ -106,7 +106,15 @@ func (d *drill) exclusions() string { return filepath.Join(d.Out, "exclusions.cs
 
 func (n *node) takeBackup(from int, flags ...string) error {
 	n.backups++
-	return n.run(append([]string{"backup", n.backup(), "--node", httpAddress(from)}, flags...)...)
+	if err := n.run(append([]string{"backup", n.backup(), "--node", httpAddress(from)}, flags...)...); err != nil {
+		return err
+	}
+	marks, err := os.OpenFile(filepath.Join(n.Out, "marks"), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = marks.Write(appendMark(nil, time.Now(), "saved", "backup"))
+	return errors.Join(err, marks.Close())
 }
 
 // exportExclusions saves the list with which every node is started from then on.

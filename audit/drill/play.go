@@ -76,7 +76,7 @@ func play(ctx context.Context, o *options, tl *timeline, p *plan, cgroup string)
 	close(traffic)
 	var marks []byte
 	for _, m := range slices.Concat(p.marks, p.backups()) {
-		marks = fmt.Appendf(marks, "%.3f %s %s\n", float64(began.Add(m.at).UnixMilli())/1000, m.lag, m.name)
+		marks = appendMark(marks, began.Add(m.at), m.lag, m.name)
 		time.AfterFunc(m.at, func() { d.note("== %s", m.name) })
 	}
 	if err := os.WriteFile(filepath.Join(o.Out, "marks"), marks, 0o644); err != nil {
@@ -205,4 +205,8 @@ func (d *drill) fail(err error) {
 
 func (d *drill) open(name string) (*os.File, error) {
 	return os.OpenFile(filepath.Join(d.Out, name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+}
+
+func appendMark(marks []byte, at time.Time, lag, name string) []byte {
+	return fmt.Appendf(marks, "%.3f %s %s\n", float64(at.UnixMilli())/1000, lag, name)
 }

@@ -1,6 +1,20 @@
 package judge
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/larkfeed/atmirror/sim"
+)
+
+// mayBeInBackup reports whether all the revisions that a consumer holds were made in time for an epoch's backup.
+func (j *judge) mayBeInBackup(e *epoch, held []sim.Rev) bool {
+	for r, rev := range held {
+		if i, ok := j.find(int32(r), rev); !ok || j.state(int32(r), i).At >= e.saved {
+			return false
+		}
+	}
+	return true
+}
 
 // inherit gives a restored epoch what had been seen before the last backup began, since the backup must hold that.
 func (j *judge) inherit(e, before *epoch, backups []Mark) {

@@ -12,7 +12,7 @@ import (
 func (j *judge) checkFeed(feed *record.Feed, epochs []*epoch) {
 	held := make([]sim.Rev, len(j.rec.Repos))
 	hidden := map[int32]bool{}
-	excuses := len(epochs) - 1 // each restore voids the cursor once
+	excuses := len(epochs) - 1 // each restore may void the cursor once
 	latest := never            // when a connection last brought the consumer something that it still holds
 	for conn, changes := range feed.ByConn() {
 		j.Checked["feed connections"]++
@@ -22,8 +22,13 @@ func (j *judge) checkFeed(feed *record.Feed, epochs []*epoch) {
 			excuses, latest = excuses-1, never
 		}
 		if len(changes) > 0 {
-			if slices.ContainsFunc(epochs[1:], func(e *epoch) bool { return latest < e.from && e.from <= conn.At }) {
-				j.violate(NotRefused, conn.At, "%s on %s", feed.Name, j.rec.Nodes[conn.Node])
+			for _, e := range epochs[1:] {
+				if latest >= e.from || e.from > conn.At {
+					continue
+				}
+				if excuses--; feed.ByAck || !j.mayBeInBackup(e, held) {
+					j.violate(NotRefused, conn.At, "%s on %s", feed.Name, j.rec.Nodes[conn.Node])
+				}
 			}
 			latest = conn.At
 		}

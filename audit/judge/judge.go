@@ -27,7 +27,7 @@ const (
 	WrongCount   Rule = "P1 a count that no set of revisions explains"
 	FeedChain    Rule = "P2 a gap or a repeat in a feed"
 	FeedEnded    Rule = "P2 a cursor or consumer that stopped working"
-	NotRefused   Rule = "P2 a consumer that goes on across a restore"
+	NotRefused   Rule = "P2 a consumer that goes on past what a restore lost"
 	Unsettled    Rule = "P3 a quiet network that is not matched"
 	Late         Rule = "P4 a commit later than its window allows"
 	FeedLate     Rule = "P4 a consumer that is far behind the first client"
@@ -71,6 +71,7 @@ type judge struct {
 // epoch is a stretch of the run with no restore in it.
 type epoch struct {
 	from, to record.Time
+	saved    record.Time           // its backup has nothing later; 0 if no mark tells
 	seen     [][]record.Time       // by repo and index of revision; never falling
 	hidden   map[int32]record.Time // when a client first saw that an account was hidden
 }
@@ -87,12 +88,15 @@ func (e *epoch) floor(repo int32, t record.Time) int {
 func Judge(rec *record.Record, marks []Mark) *Report {
 	j := &judge{rec: rec, Report: Report{Violations: map[Rule]*Violation{}, Checked: map[string]int{}}}
 	backups := slices.DeleteFunc(slices.Clone(marks), func(m Mark) bool { return !m.Backup })
-	j.openWindows(slices.DeleteFunc(slices.Clone(marks), func(m Mark) bool { return m.Backup }))
+	j.openWindows(slices.DeleteFunc(slices.Clone(marks), Mark.ofBackup))
 	epochs := []*epoch{{to: never}}
+	var saved record.Time
 	for _, mark := range marks {
-		if mark.Restore {
+		if mark.ofBackup() {
+			saved = mark.At
+		} else if mark.Restore {
 			epochs[len(epochs)-1].to = mark.At
-			epochs = append(epochs, &epoch{from: mark.At, to: never})
+			epochs = append(epochs, &epoch{from: mark.At, to: never, saved: saved})
 		}
 	}
 	for i, e := range epochs {

@@ -18,10 +18,13 @@ type Mark struct {
 	MaxLag  time.Duration // zero where none is promised
 	Restore bool          // the cluster is down, and will return from a backup
 	Backup  bool          // one is about to be taken; this mark opens no window
+	Saved   bool          // that backup has ended; nor does this one
 }
 
+func (m Mark) ofBackup() bool { return m.Backup || m.Saved }
+
 // ParseMarks reads lines such as "1799153000.25 5s one node is killed": a Unix time, then the lag that is promised,
-// "-" for none, "backup" or "restore", then a name.
+// "-" for none, "backup", "saved" or "restore", then a name.
 func ParseMarks(text string) ([]Mark, error) {
 	var marks []Mark
 	for n, line := range strings.Split(text, "\n") {
@@ -33,8 +36,9 @@ func ParseMarks(text string) ([]Mark, error) {
 			return nil, fmt.Errorf("line %d: want a time, a lag and a name", n+1)
 		}
 		seconds, err := strconv.ParseFloat(fields[0], 64)
-		mark := Mark{At: record.Time(seconds * 1e9), Name: strings.Join(fields[2:], " "), Restore: fields[1] == "restore", Backup: fields[1] == "backup"}
-		if err == nil && fields[1] != "-" && !mark.Restore && !mark.Backup {
+		mark := Mark{At: record.Time(seconds * 1e9), Name: strings.Join(fields[2:], " ")}
+		mark.Restore, mark.Backup, mark.Saved = fields[1] == "restore", fields[1] == "backup", fields[1] == "saved"
+		if err == nil && fields[1] != "-" && !mark.Restore && !mark.ofBackup() {
 			mark.MaxLag, err = time.ParseDuration(fields[1])
 		}
 		if err != nil {

@@ -101,3 +101,19 @@ func TestOnlyAnErasureLetsTheChannelGoBackUnderNewIDs(t *testing.T) {
 	require.Contains(t, replayed(2, 45, 110), WrongChannel, "the erasure is long past")
 	require.Contains(t, replayed(55, 56, 110), WrongChannel, "the event was acked long before")
 }
+
+func TestOnlyACursorThatTheBackupHasGoesOnAfterARestore(t *testing.T) {
+	r, restore := restored()
+	feed := &r.Feeds[0]
+	feed.Conns[1].At = at(25) // It holds the commit of 10 s.
+	begun := Mark{At: at(8), Backup: true}
+	require.Equal(t, []Rule{NotRefused}, broken(r, begun, restore))
+	require.Equal(t, []Rule{NotRefused}, broken(r, begun, Mark{At: at(9), Saved: true}, restore))
+	marks := []Mark{begun, {At: at(11), Saved: true}, restore}
+	require.Empty(t, broken(r, marks...))
+
+	feed.Conns[1].Error = "Restored"
+	require.Equal(t, []Rule{FeedEnded}, broken(r, marks...), "it had been let in")
+	feed.Conns[1].Error, feed.ByAck = "", true
+	require.Equal(t, []Rule{NotRefused}, broken(r, marks...), "it brought no cursor")
+}
