@@ -43,7 +43,10 @@ func (cs *Consumers) beginEra(u Update) {
 		cs.beginTimeline(u, log.Head)
 	}
 	log.Era, log.LostAt, log.NamedAtLoss, log.AllNumbered = cs.era.Number(), log.Head, log.Named, false
-	cs.noteLoss(u, store.CertainLoss, uint64(cs.era.Recoveries)*recoveredSlots)
+	// Each recovery has its own range of slots. The log has been moved past those that came before its copy was made.
+	ranges := uint64(cs.era.Recoveries)
+	ranges -= min(u.Header.LogFloor/recoveredSlots, max(ranges, 1)-1)
+	cs.noteLoss(u, store.CertainLoss, ranges*recoveredSlots)
 }
 
 func (cs *Consumers) noteLoss(u Update, loss store.Loss, slots uint64) {

@@ -144,3 +144,23 @@ func TestAReaderOfNewsLapsesAtLostWrites(t *testing.T) {
 		require.NoError(m.t, err)
 	})
 }
+
+// Two recoveries from a copy once moved the slots as far as a third from a backup did.
+func TestEachRecoveryHasSlotsOfItsOwn(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		firstSlot := func() uint64 {
+			m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "tap") })
+			opened, err := m.Open(changelog.Opening{Name: "tap", Numbered: true})
+			require.NoError(m.t, err)
+			return opened.From.Slot + opened.Consumer.SlotShift
+		}
+		backups, last := []backup{m.backup()}, firstSlot()
+		for range 5 {
+			backups = append(backups, m.backup())
+			m.recover(backups[m.rng.IntN(len(backups))])
+			next := firstSlot()
+			require.Greater(m.t, next, last+1<<32)
+			last = next
+		}
+	})
+}
