@@ -165,6 +165,16 @@ func (m *mirrored) orAwaitsPurge(a testenv.Account, agrees func(testenv.Account)
 	return agrees(a)
 }
 
+// awaitPurges gives the nodes an export that goes on, so that every deleted account must now be purged.
+func (m *mirrored) awaitPurges() {
+	m.t.Helper()
+	export := "ATMIRROR_PLC_EXPORT=" + busyExport(m.t)
+	m.eachNode((*nodes.Node).Kill)
+	m.eachNode(func(n *nodes.Node) error { return n.Start(export) })
+	m.purges = true
+	m.converge("a busy export")
+}
+
 // explain returns the mirror's own account of a repo.
 func (m *mirrored) explain(ctx context.Context, did string) string {
 	var state map[string]any
@@ -241,6 +251,7 @@ func TestRefnetEveryAction(t *testing.T) {
 			m.converge(action)
 		}
 	}
+	m.awaitPurges()
 	m.follow("late")
 	m.converge("adding a consumer")
 	m.eachNode((*nodes.Node).Stop)
@@ -322,6 +333,7 @@ func TestRefnetScenarioOnACluster(t *testing.T) {
 	require.NoError(t, first.Start())
 	m.ref.Do("churn?n=30")
 	m.converge("the node's return")
+	m.awaitPurges()
 }
 
 // The whole scenario happens while the mirror is dead.
@@ -338,6 +350,7 @@ func TestRefnetScenarioDuringAnOutage(t *testing.T) {
 			m.ref.Do("scenario")
 			m.start()
 			m.converge("the outage")
+			m.awaitPurges()
 		})
 	}
 }

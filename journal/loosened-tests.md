@@ -99,3 +99,24 @@ Two models that had written none of it read the changed tests, up to bd4e93a. Th
 | Eight scenes in `actor`, and "a gap costs no lookup" | The directory has an export, is busy or at rest, or answers a lookup | Its silence no longer vouches for anything. |
 | Larkfeed's `PageSaysWhenItIsLoadingOrNotLive` | Waits for `Live` | It is sampled once a second. |
 | `verify`'s largest `seq` | 2^62, not 2^53 | Such sources are now read. |
+
+## After timelines, bundles and the full wait for purges
+
+A model that had written none of it read the changed tests. No edit was found to hide a fault. These are looser or narrower than at 993ec736:
+
+| Test | What changed | Why |
+|---|---|---|
+| `RefnetEveryAction`, `ScenarioOnACluster`, `ScenarioDuringAnOutage` | A deleted account need only be hidden at first. The purge is demanded again, after a restart with a busy export. | The reference directory's export vouches for nothing, so the purge takes five minutes. |
+| "A deletion in a gap, where the export is always empty" | Hidden at 15 s, and purged five minutes later | The rule of 5 s could purge an account that had moved. |
+| `small/quiet`, one scene in `actor`, and every test that injects a deletion | The directory stays busy | The same. Only virtual time and the full `quiet` now purge at a silent directory. |
+| Two bounds on a shard's layers in `store` | 76, not 56 | They use the product's constant, which was raised. |
+| `ALoneNodeSaysWhatItCannotRepair` | Flips 20 places, not 7, and 13 must start, not 4. But the last eighth of the layers' table is left out, and damage to the largest table may stop every start. | The tables' contents have changed. |
+| `playRestores`, and the root's tests of cursors after a restore | A cursor that the backup has must now pass. One that lags, and was given out later, may pass or not. | That is the new behaviour, and each must still end exact. They missed [a second reading of a mark](bugs/what-timelines-missed.md). |
+| `ASalvageOutlastsDamageOutsideRecords` | Two shards may lose their apps' rows | Only if the flipped block is shown to hold both. |
+| `customer-billion`, `serve` | Lookups go to one node. 24,000 repos, not 34,000. | One link cannot carry more answers. `serve` is new since then, and takes less disk so. |
+| ClickHouse's `failEachWrite` | Its `replace` has one op, not two | It now also has a return after a purge. |
+
+Likes and reposts are now judged as accounts, as exactly as before. The other edits rename, move, aim damage by key, or add checks.
+
+The audit demanded a refusal of every consumer after a restore. It now lets one go on that brings a cursor and holds no revision from after the backup's end, and then allows it no later refusal.
+The reader made that change and the refnet tests' last step, so neither has had a second reader. No drill has been run with the new rule.
