@@ -19,7 +19,13 @@ func TestALeadersQuickReadIsRightOrGivesUp(t *testing.T) {
 				m.stack.BeginBackup(m.entries[len(m.entries)-1], nil)
 			case n < 5 && layers > 0:
 				from := d.rng.IntN(layers)
+				slow, err := m.OpenAppRows()
+				require.NoError(t, err)
 				require.NoError(t, m.mergeOf(from, from+1+d.rng.IntN(layers-from)).run(t.Context(), unguarded))
+				for i := range slow.list.closed { // This puts the summaries of its inputs back in their cache.
+					slow.find(&slow.list.closed[i], [][]byte{Space{}.private(nil, nil)}, func(int, row) {})
+				}
+				require.NoError(t, slow.Close())
 			case n < 8:
 				m.draft(1+d.rng.Uint32N(3), []int{30, 30, 500}[d.rng.IntN(3)], 0).publish()
 			default:
