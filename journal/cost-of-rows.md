@@ -1,7 +1,7 @@
 # The cost of rows
 
 **Problem.** A commit wrote 8.4 rows on each replica and a small repo 42, of which 28 were the app's. A row cost 2 to 4 µs to find its place in the memtable's skip list, and
-about as much again to be flushed, compacted and read for a merge. The aim was half the CPU of 137e834 for both. **A small repo misses that,** and rows alone cannot meet it: see the last section.
+about as much again to be flushed, compacted and read for a merge. The aim was half the CPU of 137e834 for both. **A small repo misses that: it takes 0.66.**
 
 **Method.** Unless a figure says otherwise, three nodes with Larkfeed's version 3 shared three cores of a busy machine. They loaded 60,000 repos of 6.6 records into 16 shards, or took 2,800 commits/s in 12.
 Costs are from profiles, in µs of all nodes for each 55 µs of signature checks. The total for one build still varied by up to a fifth, so trust the parts that a change touches.
@@ -59,7 +59,7 @@ and the simulator has no TLS to show the hash.
 | That, and a first level of 256 MB for 512 | 82 | 7,130 | 40 | 3,110 |
 | Those, and tables that end before and after the change log and the packs (293751e1 is the like) | 57 | 4,020 | 30 | 1,610 |
 
-The fences work, since a table with nothing but new packs moves down unread. But it then stays as small as it is: the last level had 209 tables for 15. By arithmetic a full node would gather 300,000
+The fences work, since a table with nothing but new packs moves down unread. But it then stays as small as it is: the last level had 209 tables for 12. By arithmetic a full node would gather 300,000
 for its packs, and as many for three days of log. A fence before each region alone keeps the count down, and gained nothing.
 
 **Wrong guess.** We first shrank the tables with the levels. Turning off compactions for dense deletions then saved 40% of a load, and we nearly kept that. But a shard's rows are not shrunk in the model, so a fetch queue's deletions
@@ -92,7 +92,22 @@ At 3,000 commits/s the gain is a twentieth of a core, and the price 80 GB or mor
 
 ## Why a small repo is not halved
 
-| Two runs of each, in turn | 137e834 | With the above | And with a client of our own |
+`REPOS=400000 scenarios/cost.sh repo` ran at full size: three nodes of 8 cores and 64 shards, on 32 AMD EPYC cores. The builds alternated, with one simulator, and both were being profiled.
+19ef900a has the above, and also that day's work on merges and on the way to the log.
+
+| | 137e834 | 19ef900a |
+|---|---|---|
+| CPU for a repo, µs | 1,432; 1,350; 1,266 | 895; 861; 888 |
+| Repos a second | 12,100; 13,100; 13,500 | 19,600; 19,400; 19,700 |
+| Written by all nodes, KB | 35.3; 33.9; 33.9 | 25.2; 25.3; 24.5 |
+| Of the middle run, for each 55 µs of signature: applying; flushing; compacting; merging and sorting | 272; 83; 77; 34 | 82; 33; 60; 10 |
+| HTTP | 129 | 119 |
+| The repo's queue, its entry and its reads | 159 | 105 |
+| All else | 374 | 300 |
+
+Half would take four fifths of what is left of the store's cost, and nothing that we tried comes near that. The small set-up has less compaction, and shows the rest:
+
+| Two runs of each, in turn | 137e834 | Just after 662b4ac0 | And with a client of our own |
 |---|---|---|---|
 | Applying, flushing, compacting, merging | 357-362 | 158-161 | 144 |
 | HTTP | 119-121 | 126-131 | 83-87 |
@@ -105,7 +120,7 @@ At 3,000 commits/s the gain is a twentieth of a core, and the price 80 GB or mor
 | All | 968-991 | 774-791 | 659-673 |
 | All, by the kernel's count | 878-1,049 | 721-743 | 684-727 |
 
-If the store cost nothing at all, a repo would still take 0.63 of what it did. What is left is flat: outside the signature, the skip list and system calls, no function of ours has 1%.
+If the store cost nothing at all, a repo would there still take 0.63 of what it did. What is left is flat: outside the signature, the store and HTTP, no function of ours has over 1%.
 We take most of it for cache misses, since a repo is touched by four events seconds apart and by half a dozen goroutines. No hardware counters could confirm that.
 
 | Tried | Result |
