@@ -45,7 +45,8 @@ func (l *Leader) lookAhead(did string) (failed bool, err error) {
 			})
 		}
 	})
-	answer, failure := l.resolveAndPay(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) { sent() }}), &before, false)
+	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { sent() }}
+	answer, failure := l.resolveAndPay(httptrace.WithClientTrace(ctx, trace), &before, false)
 	sent()
 	watching.Wait()
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"net/http/httptrace"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,7 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
-// withheld is a directory whose permits can be held back, as they are under a new owner.
+// withheld is a directory for whose permits or connections a request can be kept waiting.
 type withheld struct {
 	counting
 	held    atomic.Bool
@@ -26,6 +27,9 @@ type withheld struct {
 func (w *withheld) Operations(ctx context.Context, did string, urgent bool) ([]identity.Operation, error) {
 	w.waiting.Add(1)
 	defer w.waiting.Add(-1)
+	if trace := httptrace.ContextClientTrace(ctx); trace != nil && trace.GetConn != nil {
+		trace.GetConn("directory.test:443")
+	}
 	for w.held.Load() {
 		if !syncx.Sleep(ctx, 10*time.Millisecond) {
 			return nil, ctx.Err()
