@@ -174,14 +174,19 @@ func TestTheAlertEndsWhenTheDiskReadsAgain(t *testing.T) {
 	w := newWorld(t, sized(37, 8, 1000), quiet, oneShard, func(c *Config) { c.FS = disk })
 	w.sound()
 	w.awaitChecksums()
-	w.start()
-	w.onDisk(w.net.Repo(0).DID(), func(store.View) error { return nil })
-	failing.Store(true)
-	err := w.node.scrub.Committed(0, func(v store.View) (err error) {
-		for from, more := []byte(nil), true; more && err == nil; more = from != nil {
-			from, err = v.ReadThrough(from, true)
-		}
-		return err
+	var err error
+	w.eventually(func() error {
+		failing.Store(false)
+		w.start()
+		w.onDisk(w.net.Repo(0).DID(), func(store.View) error { return nil })
+		failing.Store(true)
+		err = w.node.scrub.Committed(0, func(v store.View) (err error) {
+			for from, more := []byte(nil), true; more && err == nil; more = from != nil {
+				from, err = v.ReadThrough(from, true)
+			}
+			return err
+		})
+		return unless(err != nil, "no read failed, as when a merge has just brought every table into the cache")
 	})
 	require.ErrorIs(t, err, store.ErrCorrupt)
 	require.NotEmpty(t, w.node.Stats().Scrub.Damage)
