@@ -30,7 +30,7 @@ The first version filled each page whatever that took. After a spammer's links a
 A read for given accounts has only the request's deadline for that, and meets only their own deletions.
 
 A first page used to skip its scan of future keys if it had as many links as the total. The total is read earlier, so a new link could take the place of those:
-5 of 3,500 lists under load lacked some. It now scans all keys at once, and starts again only if it meets a future one.
+4 of 3,500 lists under load lacked some. It now scans all keys at once, and starts again only if it meets a future one.
 
 A megabyte can hold 200,000 links, so only 1,000 count. A commit can still bring 200 such records. Replacing 100,000 links took 2.3 s, mostly on that repo's queue: meanwhile the slowest commit of another repo in the shard
 took 96 ms against 15, in one run on two cores. Nothing limits an account that does so all day.
