@@ -1,34 +1,24 @@
 package store
 
 import (
-	"bytes"
-
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // packWriters has one for each layout.
 type packWriters struct {
-	rows    rowWriter
-	columns columnWriter
+	rows rowWriter
 }
 
 func (w *packWriters) of(clusterVersion int) packWriter {
-	if clusterVersion >= version.PacksInColumns {
-		return &w.columns
-	}
 	return &w.rows
 }
 
 // packReaders has one for each layout.
 type packReaders struct {
-	rows    rowReader
-	columns columnReader
+	rows rowReader
 }
 
 // of also returns the version that brought a pack's layout.
 func (r *packReaders) of(pack []byte) (packReader, int) {
-	if bytes.HasPrefix(pack, []byte(columnsMark)) {
-		return &r.columns, version.PacksInColumns
-	}
 	return &r.rows, version.First
 }
