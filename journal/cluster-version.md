@@ -1,6 +1,6 @@
 # A cluster version
 
-Base: 6ae72fb591a8
+Base: eb0271615030
 
 `scenarios/upgrade/run.sh` builds that commit, and upgrades a cluster from it to the checkout.
 
