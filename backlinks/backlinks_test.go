@@ -181,16 +181,35 @@ func TestWhatIsALink(t *testing.T) {
 	}
 }
 
-func TestTheSearchOfARecordIsBounded(t *testing.T) {
-	many := "\xa1\x61a\x99\x27\x10"
-	for i := range 10_000 {
-		many += fmt.Sprintf("\x66a:%04d", i)
+func TestAllOfARecordsLinksCount(t *testing.T) {
+	t.Parallel()
+	m, links := start(t, Config.App), make([]string, 3000)
+	for i := range links {
+		links[i] = fmt.Sprint("tel:", i)
 	}
-	nested := func(depth int) string { return strings.Repeat("\xa1\x61a", depth) + "\x63a:b" }
+	for _, kept := range []int{3000, 1500, 0} {
+		m.Account("ann").Put(notes+"/self", map[string]any{"of": links[:kept]})
+		for _, i := range []int{0, 999, 1000, 1499, 1500, 2999} {
+			require.Equal(t, i < kept, get[countReply](t, m, "getBacklinksCount", ask(links[i], "of[]")).Total == 1, "link %d of %d", i, kept)
+		}
+	}
+}
+
+func TestALinkIsCountedOrItsSourceIsRefused(t *testing.T) {
+	t.Parallel()
+	m := start(t, Config.App)
+	nested := func(depth int) atmirror.Record { return []byte(strings.Repeat("\xa1\x61a", depth) + "\x63a:b") }
+	deepest := maxSourceMarks - strings.Count(notes, ".") + 1
+	m.Account("ann").Create(notes, nested(deepest))
+	path := strings.Repeat(".a", deepest)[1:]
+	require.EqualValues(t, 1, get[countReply](t, m, "getBacklinksCount", ask("a:b", path)).Total)
+	for _, beyond := range []string{path + ".a", path + "[]", strings.Repeat("n", maxSourceBytes)} {
+		require.Equal(t, http.StatusBadRequest, m.Get(methods+"getBacklinksCount?"+ask("a:b", beyond).Encode(), new(httpjson.Error)), beyond)
+	}
+	require.Empty(t, new(finder).listsOf(notes, "self", nested(deepest+1)))
+	require.Empty(t, new(finder).listsOf(notes, "self", nested(100_000)))
 	longName := "\xa2\x79\x04\x00" + strings.Repeat("n", 1024) + "\x63a:b\x61z\x63a:c"
-	for record, want := range map[string]int{many: maxLinks, nested(maxDepth): 1, nested(maxDepth + 1): 0, nested(100_000): 0, longName: 1} {
-		require.Len(t, new(finder).listsOf(notes, "self", atmirror.Record(record)), want)
-	}
+	require.Len(t, new(finder).listsOf(notes, "self", atmirror.Record(longName)), 1)
 }
 
 func TestMistakesAreRefused(t *testing.T) {

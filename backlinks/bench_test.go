@@ -52,7 +52,7 @@ func BenchmarkReads(b *testing.B) {
 // BenchmarkCommits times commits that replace all the links of some records, from signing until they can be read.
 // It also gives the slowest commit of another repo in the same shard.
 func BenchmarkCommits(b *testing.B) {
-	for _, size := range [][2]int{{1, 1}, {1, maxLinks}, {1, 80 * maxLinks}, {100, maxLinks}} {
+	for _, size := range [][2]int{{1, 1}, {1, 1000}, {1, 10_000}, {1, 90_000}, {100, 1000}} {
 		b.Run(fmt.Sprint(size[0], "-records-of-", size[1]), func(b *testing.B) {
 			m := apptest.Start(b, atmirror.Config{Apps: []atmirror.AppConfig{Config}, Shards: 1})
 			ann, n := m.Account("ann"), 0

@@ -8,10 +8,10 @@ import (
 	"github.com/larkfeed/atmirror"
 )
 
-// A record holds whatever its author likes, so these bound the search for its links.
+// A record holds whatever its author likes, so these bound the search for its links. What lies beyond them cannot be asked for.
+// Only the record's size bounds their number.
 const (
-	maxLinks        = 1000
-	maxDepth        = 32
+	maxSourceMarks  = 64 // dots and opening brackets
 	maxSourceBytes  = 1 << 10
 	maxSubjectBytes = 8 << 10 // the protocol's limit for a URI
 )
@@ -61,6 +61,12 @@ func isLink(text []byte) bool {
 		!slices.ContainsFunc(rest, func(c byte) bool { return c <= ' ' })
 }
 
+// isSearched reports whether links at a source are kept. Each level of a record adds a mark, so this bounds the depth too.
+func isSearched(source []byte) bool {
+	return len(source) <= maxSourceMarks ||
+		len(source) <= maxSourceBytes && bytes.Count(source, []byte("."))+bytes.Count(source, []byte("[")) <= maxSourceMarks
+}
+
 // finder keeps its buffers from one record to the next.
 type finder struct {
 	found       []list
@@ -72,7 +78,7 @@ func (f *finder) listsOf(collection, rkey string, record atmirror.Record) []list
 	f.found = f.found[:0]
 	f.source = append(append(slices.Grow(f.source[:0], 256), collection...), ':')
 	f.note([]byte(rkey), append(f.source, keyPath...))
-	f.walk(record, f.source, 0)
+	f.walk(record, f.source, true)
 	slices.SortFunc(f.found, list.compare)
 	return slices.Compact(f.found)
 }
@@ -83,28 +89,23 @@ func (f *finder) note(text, source []byte) {
 	}
 }
 
-// walk searches the value at a source, and reports whether there is room for more links.
-func (f *finder) walk(value atmirror.Record, source []byte, depth int) bool {
-	if depth > maxDepth || len(source) > maxSourceBytes {
-		return true
+// walk searches the value at a source. isTop says that it is the record itself.
+func (f *finder) walk(value atmirror.Record, source []byte, isTop bool) {
+	if !isSearched(source) {
+		return
 	} else if text, ok := value.TextBytes(); ok {
 		f.note(text, source)
-		return len(f.found) < maxLinks
+		return
 	}
 	for name, field := range value.Fields() {
 		path := source
-		if depth > 0 {
+		if !isTop {
 			path = append(path, '.')
 		}
-		if !f.walk(field, append(path, name...), depth+1) {
-			return false
-		}
+		f.walk(field, append(path, name...), false)
 	}
 	for item := range value.Items() {
 		kind, _ := item.TextBytes("$type")
-		if !f.walk(item, append(append(append(source, '['), kind...), ']'), depth+1) {
-			return false
-		}
+		f.walk(item, append(append(append(source, '['), kind...), ']'), false)
 	}
-	return true
 }

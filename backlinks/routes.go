@@ -41,17 +41,18 @@ type request struct {
 
 func (s service) handler(method func(request) (any, error)) httpjson.Handler {
 	return func(r *http.Request) (any, error) {
-		subject, source := []byte(r.FormValue("subject")), r.FormValue("source")
-		collection, path, hasPath := strings.Cut(source, ":")
-		switch path = cmp.Or(path, keyPath); {
+		collection, path, hasPath := strings.Cut(r.FormValue("source"), ":")
+		path = cmp.Or(path, keyPath)
+		subject, source := []byte(r.FormValue("subject")), []byte(collection+":"+path)
+		switch {
 		case !isLink(subject):
 			return nil, httpjson.BadRequest("subject must be an AT-URI, a DID or another URI, of at most %d bytes", maxSubjectBytes)
-		case !hasPath || collection == "" || len(source) > maxSourceBytes || path != keyPath && path[0] == '.':
-			return nil, httpjson.BadRequest("source must be a collection and a path like app.bsky.feed.like:subject.uri, of at most %d bytes", maxSourceBytes)
+		case !hasPath || collection == "" || !isSearched(source) || path != keyPath && path[0] == '.':
+			return nil, httpjson.BadRequest("source must be a collection and a path like app.bsky.feed.like:subject.uri, of at most %d bytes and %d dots and arrays", maxSourceBytes, maxSourceMarks)
 		case !s.engine.Collections(r.Context()).Has(collection):
 			return nil, fmt.Errorf("%w: %s", atmirror.ErrNotKept, collection)
 		}
-		return method(request{r, listOf(new([]byte), subject, []byte(collection+":"+path)), collection})
+		return method(request{r, listOf(new([]byte), subject, source), collection})
 	}
 }
 
