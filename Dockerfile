@@ -1,4 +1,4 @@
-# See docs/deploying.md.
+# See docs/guides/deploying.md.
 FROM golang:1.26-bookworm AS build
 WORKDIR /src
 COPY go.mod go.sum ./

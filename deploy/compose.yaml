@@ -1,4 +1,4 @@
-# Three nodes on one machine, and with --profile monitoring also Prometheus and Grafana. See docs/deploying.md.
+# Three nodes on one machine, and with --profile monitoring also Prometheus and Grafana. See docs/guides/deploying.md.
 name: atmirror
 
 x-settings: &settings

@@ -1,6 +1,6 @@
 # Who decides an account's status
 
-[docs/accounts.md](../docs/accounts.md) has the rules. This is how they were chosen.
+[docs/internals/accounts.md](../docs/internals/accounts.md) has the rules. This is how they were chosen.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Erasing a person, and hiding on the operator's word
 
-[docs/erasure.md](../docs/erasure.md) has the behaviour. A purge already made a person unreadable at once, but their bytes stayed for up to 30 days,
+[docs/guides/erasure.md](../docs/guides/erasure.md) has the behaviour. A purge already made a person unreadable at once, but their bytes stayed for up to 30 days,
 or for as long as a consumer had not acked, and nothing could say when they had gone.
 
 ## Where the bytes were

@@ -1,6 +1,6 @@
 # Evidence and one verdict, for identities and account status
 
-[docs/accounts.md](../docs/accounts.md) and [docs/identities.md](../docs/identities.md) have the rules. They replace those of
+[docs/internals/accounts.md](../docs/internals/accounts.md) and [docs/internals/identities.md](../docs/internals/identities.md) have the rules. They replace those of
 [identity-order.md](identity-order.md) and part of [account-status.md](account-status.md), which are last seen in 137e834.
 
 ## The problem

@@ -5,7 +5,7 @@ each figure once, and the runs behind them stand here. Other entries that point 
 
 One reading in it was wrong. The falling rate under "Data larger than memory" is the hosts' limit, and says nothing about the store.
 
-All figures are against the [simulated network](../docs/simulator.md), with the default build, the log synced to disk and every
+All figures are against the [simulated network](../docs/internals/simulator.md), with the default build, the log synced to disk and every
 signature checked. A range covers three runs on different seeds unless the text says otherwise.
 Figures marked 69e41ac are from the latest build measured; unmarked ones are from earlier builds.
 
@@ -38,12 +38,12 @@ This needs the cores and the links to itself. On three virtual machines with lin
 
 ## Lag through faults
 
-The [audit's results](../docs/audit.md) give it for each fault and procedure, at 15,000 commits/s.
+The [audit's results](../docs/internals/audit.md) give it for each fault and procedure, at 15,000 commits/s.
 
 ## Against Tap
 
 One node on 8 cores of the 32-core machine, through `/channel` with an ack for each event, alternating with Tap on PostgreSQL, which
-is not made to sync. 1,000 repos, 3M records, frames of 5.1 KB. [tap.md](../docs/tap.md) has the commands; add `--repos 1000 --active 200`.
+is not made to sync. 1,000 repos, 3M records, frames of 5.1 KB. [tap.md](../docs/reference/tap.md) has the commands; add `--repos 1000 --active 200`.
 
 The machine is virtual, and its speed varies with its neighbours. The latest runs used `--rates 35000,40000,45000` for 69e41ac, `35000` for 6b42b4f
 and `7000,8000` for Tap. A rate fails if under 99% of its commits arrive in time, and that ends the run.
@@ -117,8 +117,8 @@ go test ./larkfeed -run xx -bench Interfaces
 | An account's page; `/v1/status` | 1.4 to 2.0 ms each |
 | Replay of everything to a new consumer, as full JSON | 4.0 to 5.1 s: 1.0M to 1.2M records/s |
 
-The figures for the [PostgreSQL sink](../docs/postgres.md), the [scrub](../docs/storage.md), [snapshots](../docs/replication.md), the
-[verifier](../docs/verification.md) and the [host scheduler](../docs/hosts.md) are on their own pages.
+The figures for the [PostgreSQL sink](../docs/reference/postgres.md), the [scrub](../docs/internals/storage.md), [snapshots](../docs/internals/replication.md), the
+[verifier](../docs/internals/verification.md) and the [host scheduler](../docs/internals/hosts.md) are on their own pages.
 
 ## A 2 GB repo
 
@@ -130,7 +130,7 @@ The figures for the [PostgreSQL sink](../docs/postgres.md), the [scrub](../docs/
 
 Unless a section says otherwise, these ran on virtual machines with 8 AMD EPYC cores, 32 GB and a disk of about 200 MB/s. Traffic between them goes through
 tunnels that use the same cores and carry about 280 MB/s, and one machine can be up to twice as fast as another. Each figure is
-from one run unless it is a range. "Four machines" means three nodes and the simulator, each on its own, [attached](../docs/scenarios.md):
+from one run unless it is a range. "Four machines" means three nodes and the simulator, each on its own, [attached](../docs/internals/scenarios.md):
 
 ```sh
 atsim run scenarios/stampede.toml --seed 9513 --address SIM --base-port 5000 --attach A:2480,B:2480,C:2480
@@ -211,7 +211,7 @@ go run ./cmd/atsim run scenarios/cold-restart.toml --seed 31201
 | Greatest lag otherwise | 5 s | 0.15 s |
 | Peak memory of a node | | 1.6 GB |
 
-The nodes answer [from memory](../docs/storage.md). Catching up makes way for so many lookups, and takes a few seconds longer.
+The nodes answer [from memory](../docs/internals/storage.md). Catching up makes way for so many lookups, and takes a few seconds longer.
 
 ### Seeding
 
@@ -276,12 +276,12 @@ Pebble's `Compact`. Left to itself the store was within 2% of that. The Raft log
 
 ## Sixty-four nodes
 
-[operations.md](../docs/operations.md) gives the cost of coordination for 64 nodes on one machine, idle and at 1,000 commits/s.
+[operations.md](../docs/guides/cluster.md) gives the cost of coordination for 64 nodes on one machine, idle and at 1,000 commits/s.
 
 ## Scale out
 
 Larkfeed with 3 replicas and 64 shards, on virtual machines of 8 AMD EPYC cores. The stream comes from 24 relays that each carry one host
-(6 relays of four hosts, for 3 machines), and [each is read by one node](../docs/stream.md). The simulator has three or four more machines.
+(6 relays of four hosts, for 3 machines), and [each is read by one node](../docs/internals/stream.md). The simulator has three or four more machines.
 A run is 20 s at one rate after the backfill, on a new seed, with frames of 5.2 KB and Zipf-skewed traffic to 600 repos. Lag is p99 in the worst 10 s, and must be under 5 s.
 
 ```sh

@@ -77,7 +77,7 @@ A second source does not reveal the few events that a relay skips in a replay. I
 
 ## At full size
 
-docs/stream.md has the figures, of one run each, with seeds 3501 to 3503. The last release was not run beside them. All nodes together used 11.3 cores while the big host was read directly,
+docs/internals/stream.md has the figures, of one run each, with seeds 3501 to 3503. The last release was not run beside them. All nodes together used 11.3 cores while the big host was read directly,
 12.0 with 1,000 streams and 12.6 with 3,000, against 11.5 with nearly everything from the relay. The first run had one repair outside its measured spans, which I did not trace.
 
 ## Wrong guesses

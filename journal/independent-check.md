@@ -2,7 +2,7 @@
 
 The engine's fault tests and the scenario checker were written by those who wrote the engine, and run on one machine. So
 a second check was written by a model that read neither: only the promises, `docs/`, and the exported API of the simulated
-network. It is `audit/`, and [docs/audit.md](../docs/audit.md) is its manual.
+network. It is `audit/`, and [docs/internals/audit.md](../docs/internals/audit.md) is its manual.
 
 ## What is promised, and what would refute it
 
@@ -322,7 +322,7 @@ In run 14 it was a far node's, whose size stands still from 248 to 263 s. That s
 The docs give no time for showing an account again. The 5 s is the checker's demand: it takes one request to the host, as a repair does, and until then the account's commits cannot be read.
 
 Promised, and still without a rule: that the cluster ends balanced; that a full disk stops backfill first and says so; that backfill goes on at all in a window; that a ready node answers, and that
-each feed keeps up; the 8 s of a handover; the time until a purge; and the list in [the manual](../docs/audit.md#rules).
+each feed keeps up; the 8 s of a handover; the time until a purge; and the list in [the manual](../docs/internals/audit.md#rules).
 
 ## Runs
 

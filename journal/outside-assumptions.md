@@ -42,7 +42,7 @@ These added a bound where there was none, so their tests have no earlier form to
 - The directory's export, the PostgreSQL sink, the feed's merge and Tap's queue were read and showed no mismatch.
 - All 12 fuzz targets, and a new one for listings, ran a minute each on two shared cores and found nothing.
 
-Every row of "Seen in the wild" has its line in `docs/field-faults.md`, and each simulator fault named there is in a scenario, which fails if
+Every row of "Seen in the wild" has its line in `docs/internals/field-faults.md`, and each simulator fault named there is in a scenario, which fails if
 it does not fire. The row on a growing queue has only a benchmark. The tests were matched to the rows by name and by reading some, not by planting bugs.
 
 The limits on frames, blocks, records, ops, tree width, listing length, request bodies and consumers are tested at their exact

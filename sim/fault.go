@@ -16,7 +16,7 @@ import (
 	"github.com/larkfeed/atmirror/sim/repo"
 )
 
-// Fault is a fault or an account action. docs/simulator.md lists the kinds and what each reads.
+// Fault is a fault or an account action. docs/internals/simulator.md lists the kinds and what each reads.
 type Fault struct {
 	Kind string   `toml:"kind" json:"kind"`
 	At   Duration `toml:"at" json:"at"` // after Play, or after the fault that After names first fired

@@ -339,7 +339,7 @@ func TestBadConfigsAreExplained(t *testing.T) {
 }
 
 func TestEveryKindIsDocumented(t *testing.T) {
-	doc := readFile(t, "../docs/simulator.md")
+	doc := readFile(t, "../docs/internals/simulator.md")
 	for _, name := range slices.Sorted(maps.Keys(kinds)) {
 		require.Contains(t, doc, "`"+name+"`")
 	}

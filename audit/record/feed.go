@@ -42,7 +42,7 @@ type op struct {
 	Record, Old             json.RawMessage
 }
 
-// consumer follows the feed in one of the two ways that docs/feed.md describes.
+// consumer follows the feed in one of the two ways that docs/reference/feed.md describes.
 type consumer struct {
 	*recorder
 	feed        Feed

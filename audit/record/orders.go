@@ -27,7 +27,7 @@ func (r *recorder) claim(repo int) bool {
 }
 
 // giveOrders acts as the operator until traffic ends: it erases, hides and unhides accounts that the mirror holds.
-// After a restore it repeats each unhide, as docs/erasure.md asks.
+// After a restore it repeats each unhide, as docs/guides/erasure.md asks.
 func (r *recorder) giveOrders(ctx, traffic context.Context, heads *consumer) {
 	random, active := rand.New(rand.NewPCG(r.rec.Seed, 1)), r.net.Active()
 	pick := func(busy bool) (int, bool) {

@@ -6,7 +6,7 @@ groups:
         expr: max by (name, severity) (atmirror_alert) == 1
         for: 1m
         annotations:
-          summary: "The mirror has raised {{ $labels.name }}. docs/alerts.md says what to do."
+          summary: "The mirror has raised {{ $labels.name }}. docs/reference/alerts.md says what to do."
       # A node that is down or starting raises nothing itself.
       - alert: AtmirrorNodeDown
         expr: up{job="atmirror"} == 0 or atmirror_ready == 0

@@ -39,7 +39,7 @@ func (r *Repo) exportSettles(a *Answer) bool {
 	return r.goesBack(a) && (a.Export == ExportHas || a.Export == ExportLacks)
 }
 
-// orderOfAnswer is the table in docs/identities.md, "An answer that goes back".
+// orderOfAnswer is the table in docs/internals/identities.md, "An answer that goes back".
 func (r *Repo) orderOfAnswer(w World, a *Answer) order {
 	if r.isLater(w, a) {
 		return later

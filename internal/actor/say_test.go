@@ -9,7 +9,7 @@ import (
 
 const relayA, relayB = "https://a.test", "https://b.test"
 
-// Each way in is tried with each claim, and only the parties that docs/accounts.md names have an effect.
+// Each way in is tried with each claim, and only the parties that docs/internals/accounts.md names have an effect.
 func TestWhoMayHideShowAndPurge(t *testing.T) {
 	for name, c := range map[string]struct {
 		say                  func(*rig, Claim)

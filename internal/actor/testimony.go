@@ -7,7 +7,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 )
 
-// What hosts and relays say of an account. None of it is signed. docs/accounts.md gives the reasons for the rules.
+// What hosts and relays say of an account. None of it is signed. docs/internals/accounts.md gives the reasons for the rules.
 
 // Claim is someone's word on a repo.
 type Claim struct {

@@ -18,7 +18,7 @@ import (
 	"github.com/larkfeed/atmirror/sim"
 )
 
-// Who may say what about an account, against servers that disagree. docs/accounts.md has the rules.
+// Who may say what about an account, against servers that disagree. docs/internals/accounts.md has the rules.
 
 // early is a fault, named after its kind, that is there before the mirror starts.
 func early(kind, repo, host string) sim.Fault {

@@ -18,7 +18,7 @@ import (
 	"github.com/larkfeed/atmirror/sim"
 )
 
-// docs/field-faults.md lists these with the tests in other packages.
+// docs/internals/field-faults.md lists these with the tests in other packages.
 
 func TestAHostThatTheRelayDoesNotHearIsPolled(t *testing.T) {
 	network := small(30, 30)
@@ -49,7 +49,7 @@ func TestADeletionPassesAnyCollectionFilter(t *testing.T) {
 }
 
 func TestEveryTestNamedForAFieldFaultExists(t *testing.T) {
-	page, err := os.ReadFile("../../docs/field-faults.md")
+	page, err := os.ReadFile("../../docs/internals/field-faults.md")
 	require.NoError(t, err)
 	named := regexp.MustCompile("`([a-z/]+)\\.((?:Test|Benchmark)\\w+)`").FindAllSubmatch(page, -1)
 	require.NotEmpty(t, named)

@@ -118,7 +118,7 @@ func TestFailingReposAreAnAlertOnlyWhenMostFail(t *testing.T) {
 }
 
 func TestEveryAlertIsInTheManual(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/alerts.md")
+	manual, err := os.ReadFile("../../docs/reference/alerts.md")
 	require.NoError(t, err)
 	for _, rule := range rules {
 		require.Contains(t, string(manual), "| `"+rule.name+"` | "+string(rule.severity)+" |")

@@ -44,7 +44,7 @@ A busy repo there has about 37 commits a second, so a few hundred late ones are 
 **Test.** `virtual.TestGrowthSeeds` guards the five seconds where CPU is free. Only the drill shows the bug, since it takes a node that is short of CPU.
 
 **Related, and open.** Twice an account whose takedown was lifted near the loss of a node was shown after 5.1 and 5.9 s (K11). In the first, the return came 0.7 s before the loss. The return needs a request to its host,
-and most hosts there allow 1.3 a second. A [budget's new owner](../../docs/hosts.md) waits longer for such a host, which would explain it. That was not traced.
+and most hosts there allow 1.3 a second. A [budget's new owner](../../docs/internals/hosts.md) waits longer for such a host, which would explain it. That was not traced.
 A later run of `procedures`, beside builds and tests on the same twelve cores, missed by up to 1.8 s in its first half minute, while the hosts' budgets were new. That was not traced either.
 Consumers after a restore or a cut (K9, K10) were at most 3.6 s behind at this load, so those were not reproduced.
 

@@ -1,6 +1,6 @@
 # A thief's commit was served until the owner's next
 
-**Found by** reading the limits in `docs/identities.md` as bugs.
+**Found by** reading the limits in `docs/internals/identities.md` as bugs.
 
 **Cause.** After a recovery the host is at an earlier revision, and the mirror's never falls. It went on serving its copy, as behind.
 

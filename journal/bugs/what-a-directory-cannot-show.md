@@ -1,6 +1,6 @@
 # Five ways to a wrong key that the directory cannot show
 
-**Found by** reading the limits in `docs/identities.md` as bugs. For each we looked for a moment at which the mirror can know that it is unsure.
+**Found by** reading the limits in `docs/internals/identities.md` as bugs. For each we looked for a moment at which the mirror can know that it is unsure.
 
 **Fixed: an export that was behind counted as lacking the operation.** With a stale replica, that let a former host's commits through. An export that shows nothing from the operation's date on now counts as not searched, and the former host is not heard.
 The cost: if the very last operation of a quiet directory was a move and is removed, the repo waits for anybody's next one. Test: `identity.TestOnlyTheOperationItselfShowsThatTheExportHasIt`.

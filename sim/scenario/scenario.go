@@ -29,7 +29,7 @@ const (
 	maxExtends = 8
 )
 
-// Scenario is a scenario file. docs/scenarios.md describes every key.
+// Scenario is a scenario file. docs/internals/scenarios.md describes every key.
 type Scenario struct {
 	Name string `toml:"-"`
 	// Extends names a file, relative to this one, whose settings this one changes.

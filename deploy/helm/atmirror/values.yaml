@@ -1,4 +1,4 @@
-# See docs/deploying.md.
+# See docs/guides/deploying.md.
 
 # Required: an image built from the Dockerfile, with its tag.
 image: ""
