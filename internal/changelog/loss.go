@@ -29,6 +29,7 @@ func (cs *Consumers) DoubtAcks(u Update, trusted uint64) {
 	if log := &u.Header.Changes; log.Trusted < trusted {
 		log.Trusted = trusted
 		cs.beginTimeline(u, log.Head)
+		log.TrustNoted = log.Head
 		cs.noteLoss(u, store.PossibleLoss, trustedSlots)
 		cs.putAll(u)
 	}

@@ -104,5 +104,5 @@ func (req *Request) Follows(log *store.ChangeLog) bool {
 	return req.From.Timeline == log.Timeline
 }
 
-// LastLoss returns the position of the last restore, recovery or trusted disk, or 0.
-func LastLoss(log *store.ChangeLog) uint64 { return max(log.LostAt, log.Trusted) }
+// LastLoss returns a position that follows the last restore, recovery or trusted disk, or 0.
+func LastLoss(log *store.ChangeLog) uint64 { return max(log.LostAt, log.Trusted, log.TrustNoted) }

@@ -35,7 +35,9 @@ type ChangeLog struct {
 	Era    uint64 `cbor:"10,keyasint,omitempty"`
 	LostAt uint64 `cbor:"20,keyasint,omitempty"`
 	// Trusted is the last time, as a position, at which an operator trusted a disk that may have lacked writes.
-	Trusted uint64 `cbor:"26,keyasint,omitempty"`
+	// TrustNoted is the position at which the shard heard of that. It may have written since the loss by then.
+	Trusted    uint64 `cbor:"26,keyasint,omitempty"`
+	TrustNoted uint64 `cbor:"55,keyasint,omitempty"`
 	Format3Log
 
 	// Named is the position at which a DID was last loaded or seen inactive for the first time, or a smaller number
