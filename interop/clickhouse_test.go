@@ -152,7 +152,7 @@ func TestClickHouseIsExactThroughEveryKill(t *testing.T) {
 	stop := w.play()
 	sink := w.startSink(2)
 	w.awaitValue("SELECT count() FROM repos WHERE status = 'active'", w.net.NumRepos())
-	// The view comes after these crashes, which can hit the one moment at which the server loses a view's rows.
+	// The view comes after these crashes, which would stop the sink if they hit an insert into it.
 	for range 2 {
 		w.db.Crash()
 		w.db.Start()
@@ -206,7 +206,7 @@ func TestClickHouseFollowsARestoreAndAnErasure(t *testing.T) {
 	w.erased = w.query("SELECT min(did) FROM records WHERE did IN (SELECT did FROM repos WHERE handle != '')")
 	w.run("erase", "--no-wait", w.erased)
 	w.await("the erasure", w.compare)
-	w.awaitValue("SELECT count() FROM atmirror_records WHERE cid || record || cbor != '' AND did = '"+w.erased+"'", 0)
+	w.awaitValue("SELECT count() FROM atmirror_records WHERE did = '"+w.erased+"'", 0)
 	w.awaitValue("SELECT count() FROM atmirror_repos WHERE identity.2 || identity.3 != '' AND did = '"+w.erased+"'", 0)
 }
 

@@ -33,12 +33,44 @@ Staging also gives a large repo somewhere to wait, and lets the server work out 
 
 - **A token is noted before its part is stored.** `strace` shows the write to the deduplication log, and the part's rename 0.3 to 0.8 ms later.
   A crash in between would leave a token with no rows. So the sink's own tables use versions and no tokens, and a commit is read back, and takes the next number if it is missing.
-  A user's summing view has only the token, and this hole stays open for it. Nothing in SQL tells a spent token from a batch that gave the view no rows.
-  Rebuilding users' tables after each crash would close it, at the price of reading every record, and of emptying tables that may hold other data. The hole was not hit in a test.
+  A user's summing view has only the token: see the next section.
 - **One sequence of commits for all workers.** With one for each, a change in their number would need an atomic write to several. A commit is two small queries, so workers queue only for those.
 - **The lease is a courtesy.** Without it two sinks would be exact but would keep overtaking each other.
 - **After a restore, every record is taken back by a row.** `TRUNCATE` is quicker, but views would not hear of it, and a late one would empty the new load.
-- **An erased account's keys stay.** A mutation finishes part by part, so deleting the markers with the records could show a record again for a while.
+- **An erased account's keys go.** At first the deletions' markers stayed, keys and all: a mutation finishes part by part, so deleting them with the records could show a record again, and so could a late insert.
+  Now one row for the account voids all its versions so far, the view `records` applies that, and the mutation takes everything. The DID stays, as in PostgreSQL's `repos` and in the mirror.
+
+## A crash while the views are being filled
+
+The server keeps a view's token in one file and its rows in another. A crash between the two loses the batch for that view. Nothing promises that the token's file is synced either, so a power cut may do the opposite, and the second copy would count twice.
+A client cannot make that exact, since it can see neither state:
+
+| Option | Why not |
+|---|---|
+| Send again with the same token | Wrong if only the token survived. |
+| Send again with a new one | Wrong if the rows survived. Views cannot be chosen one by one, and each may be in another state. |
+| Look for the rows | They are summed into others, and a batch may give a view none. No system table lists a plain MergeTree's tokens. |
+| Compare the tables' block numbers before and after | Other workers, other databases and the user's own inserts move them too. |
+| Fill the user's tables again after each crash | It reads every record, and empties tables that may hold other data. |
+| **Notice, and stop** | Chosen. |
+
+So the sink trusts tokens only within one run of the server. A `Memory` table names the run, which needs no clock. One commit notes that name before the views are first sent a batch, and another says that they have it.
+A session that inherits a batch between the two sends it again, and looks for the name *afterwards*, since a killed sink's insert may still have been running. If the name is gone it makes the table `atmirror_check_views`, finishes its batches so that a comparison is fair, and stops for as long as that table exists.
+
+Most such stops will find nothing wrong: the insert takes many milliseconds, and the hole less than one. A sink that outlives the server knows whether its insert was answered or never left, so a restart that cuts no insert short stops nothing.
+The price is five small queries for each batch, and only where there are views. The test makes the crash's state by hand, with a mutation; no real crash was seen to hit the hole.
+
+## Speed
+
+One worker, 32 cores, chDB behind the tests' front, no views, three runs: `go test -tags interop ./interop -run '^$' -bench ClickHouse -benchtime 1x`.
+
+| Load | The sink | Bare inserts |
+|---|---|---|
+| 11,000 records | 0.6 s | |
+| 20,000 tiny repos | 66,000 to 67,000 records/s | 261,000 to 289,000 |
+| One repo of 2M records | 154,000 to 187,000 records/s | 314,000 to 368,000 |
+
+The target was 1M a second, or 80% of bare inserts, and is missed. Each row is written twice, which alone caps one worker near half. Several workers were not measured.
 
 ## Wrong guesses
 

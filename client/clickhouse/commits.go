@@ -79,7 +79,7 @@ func (l *commitLog) current() state {
 func (l *commitLog) published(b batch) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.state.Batches = slices.DeleteFunc(l.state.Batches, func(other batch) bool { return other == b })
+	l.state.Batches = slices.DeleteFunc(l.state.Batches, b.is)
 }
 
 // commit stores an edited state, unless another session has committed since this one did.
@@ -147,8 +147,14 @@ func (s *session) takeOver(ctx context.Context, node, writer string) (bool, erro
 	if len(stored.Cursors) != s.Workers {
 		stored.Cursors = s.Redivide(stored.Cursors)
 	}
+	if s.previous != nil {
+		s.previous.amend(&stored)
+	}
 	s.log = &commitLog{db: s.db, consumer: s.Feed.Name, number: last.Number, state: stored}
 	err = s.log.commit(ctx, func(next *state, number uint64) { next.Writer, next.Term, s.term = writer, number, number })
+	if err == nil {
+		s.previous = nil
+	}
 	return err == nil, err
 }
 

@@ -119,6 +119,12 @@ func queryRow[T any](ctx context.Context, d *database, sql string) (row T, err e
 	return row, err
 }
 
+// has reports whether the end of a query finds a row.
+func (d *database) has(ctx context.Context, rows string) (bool, error) {
+	found, err := query[struct{}](ctx, d, `SELECT 1 `+rows+` LIMIT 1`)
+	return len(found) > 0, err
+}
+
 func (d *database) post(ctx context.Context, params url.Values, body []byte) ([]byte, error) {
 	maps.Copy(params, settings)
 	params.Set("database", d.name)

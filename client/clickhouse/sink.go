@@ -11,7 +11,7 @@
 //     whoever makes it, so a sink begins by publishing what the last one has left.
 //
 // The sink's own tables keep each key's newest version, so a second copy changes
-// nothing. Materialized views add rows up, and drop a second copy by its token.
+// nothing. Materialized views add rows up, and drop a second copy by its token (views.go).
 package clickhouse
 
 import (
@@ -73,8 +73,14 @@ func (s Sink) Run(ctx context.Context) error {
 		Feed: client.Feed{Name: s.Consumer, Collections: s.Collections, Password: s.Password, AllRepos: true, ActiveOnly: true, Replace: true},
 	}
 	writer := rand.Text()
+	var previous *session
 	return follower.Run(ctx, func(node string) (bool, error) {
-		return (&session{Follower: follower, db: db}).run(ctx, node, writer)
+		next := &session{Follower: follower, db: db, previous: previous}
+		committed, err := next.run(ctx, node, writer)
+		if next.previous == nil {
+			previous = next
+		}
+		return committed, err
 	})
 }
 
@@ -86,6 +92,10 @@ type session struct {
 	// term is the number of the commit that began the session.
 	term    uint64
 	batches atomic.Uint64
+	// known has, by token, each batch's [sending] while the session knows more than its last commit may say.
+	known sync.Map
+	// previous is this sink's last session that took over, until this one has.
+	previous *session
 }
 
 // run always returns an error.
@@ -143,6 +153,9 @@ func (s *session) resume(ctx context.Context) error {
 		if err := s.publish(ctx, b); err != nil {
 			return err
 		}
+	}
+	if err := s.db.refuseUntilChecked(ctx); err != nil {
+		return err
 	}
 	if err := s.sweep(ctx); err != nil || begun.Lost == nil {
 		return err

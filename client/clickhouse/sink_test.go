@@ -28,15 +28,18 @@ func TestSessionsOnClickHouse(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "[]") }))
 	t.Cleanup(node.Close)
 	for name, test := range map[string]func(*fixture){
-		"any_reply_is_lost":                   func(f *fixture) { f.failEachWrite(0) },
-		"any_write_races_the_next_sink":       func(f *fixture) { f.failEachWrite(1) },
-		"any_write_lands_after_the_next_sink": func(f *fixture) { f.failEachWrite(2) },
-		"one_of_many_rivals_commits":          (*fixture).rivals,
-		"a_stale_sink_needs_no_token":         (*fixture).stale,
-		"a_spent_number_is_passed_over":       (*fixture).spentNumber,
-		"a_view_fails_and_the_server_crashes": (*fixture).failingView,
-		"lost_shards_are_forgotten":           (*fixture).lostShards,
-		"strange_databases_are_refused":       (*fixture).refusals,
+		"any_reply_is_lost":                    func(f *fixture) { f.failEachWrite(0) },
+		"any_write_races_the_next_sink":        func(f *fixture) { f.failEachWrite(1) },
+		"any_write_lands_after_the_next_sink":  func(f *fixture) { f.failEachWrite(2) },
+		"one_of_many_rivals_commits":           (*fixture).rivals,
+		"a_stale_sink_needs_no_token":          (*fixture).stale,
+		"a_spent_number_is_passed_over":        (*fixture).spentNumber,
+		"a_view_fails_and_the_server_crashes":  (*fixture).failingView,
+		"a_view_may_miss_rows_if_it_crashes":   (*fixture).crashInAView,
+		"no_insert_is_cut_short_as_it_crashes": (*fixture).crashBesideAView,
+		"an_erasure_leaves_no_key":             (*fixture).erasure,
+		"lost_shards_are_forgotten":            (*fixture).lostShards,
+		"strange_databases_are_refused":        (*fixture).refusals,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if !strings.HasSuffix(name, "crashes") {
@@ -146,7 +149,8 @@ func beforeWrites(s *session, call func(r *http.Request, body []byte) error) {
 // failEachWrite ends a session at each of its writes in turn. The next session gets the same changes in other
 // batches. The failed write takes effect before that one starts, or before its first write, or from its second on, again and again.
 func (f *fixture) failEachWrite(landsAt int) {
-	f.begun()
+	_, err := f.begun().db.currentRun(f.Context())
+	require.NoError(f, err)
 	for round := 0; ; round++ {
 		a, b := fmt.Sprint(`a'\`, round), fmt.Sprint("b", round)
 		feed := []client.Change{
@@ -181,7 +185,7 @@ func (f *fixture) failEachWrite(landsAt int) {
 			return io.ErrUnexpectedEOF
 		})
 		if err = play(first, 3); err == nil {
-			require.Equal(f, 10, round, "the writes that were failed")
+			require.Equal(f, 12, round, "the writes that were failed")
 			return
 		}
 		require.ErrorIs(f, err, io.ErrUnexpectedEOF)
@@ -247,7 +251,7 @@ func (f *fixture) spentNumber() {
 	s := f.begun()
 	require.NoError(f, s.db.insertOnce(f.Context(), "2", "INSERT INTO atmirror_commits SELECT 'a', 0, '', 0"))
 	require.NoError(f, f.write(s, "1", oneRecord))
-	require.Equal(f, "3", f.sql("SELECT max(number) FROM atmirror_commits"))
+	require.Equal(f, "3", f.sql("SELECT bitShiftRight(version, 24) FROM atmirror_records"), "the commit that took the batch")
 	f.holds("x:1")
 }
 

@@ -22,7 +22,8 @@ type batch struct {
 	// Commit is the number of the commit that took it.
 	Commit uint64 `json:"commit"`
 	// Erases says that some account in it is erased.
-	Erases bool `json:"erases,omitempty"`
+	Erases bool    `json:"erases,omitempty"`
+	Views  sending `json:"views,omitzero"`
 }
 
 const statusErased = "erased"
@@ -35,6 +36,13 @@ func (s *session) newBatch() batch {
 func (b batch) rows() string {
 	return fmt.Sprintf(`FROM atmirror_staged WHERE term = %d AND batch = %d`, b.Term, b.Number)
 }
+
+// records is the end of a query for one step's records.
+func (b batch) records(step uint32) string {
+	return fmt.Sprintf(`%s AND step = %d AND sign != 0`, b.rows(), step)
+}
+
+func (b batch) is(other batch) bool { return b.Term == other.Term && b.Number == other.Number }
 
 func (b batch) drop() string {
 	return fmt.Sprintf(`ALTER TABLE atmirror_staged DROP PARTITION (%d, %d)`, b.Term, b.Number)
@@ -83,7 +91,7 @@ func (s *session) sweep(ctx context.Context) error {
 	left, err := query[batch](ctx, s.db, fmt.Sprintf(`SELECT DISTINCT term, batch AS number FROM atmirror_staged WHERE term < %d`, s.term))
 	committed := s.log.current().Batches
 	for _, b := range left {
-		if err == nil && !slices.ContainsFunc(committed, func(c batch) bool { return c.Term == b.Term && c.Number == b.Number }) {
+		if err == nil && !slices.ContainsFunc(committed, b.is) {
 			err = s.db.exec(ctx, b.drop())
 		}
 	}

@@ -39,7 +39,12 @@ var tables = []struct{ kind, name, definition string }{
 			identity SimpleAggregateFunction(max, Tuple(version UInt64, handle String, host String)))
 		ENGINE = AggregatingMergeTree ORDER BY did SETTINGS ` + durable},
 	{"TABLE", "changes", `(` + recordTypes + `, sign Int8) ENGINE = Null`},
-	{"VIEW", "records", `AS (SELECT ` + recordColumns + ` FROM atmirror_records FINAL)`},
+	// An erased account's rows below this version are void.
+	{"TABLE", "atmirror_erased", `(did String, version UInt64) ENGINE = ReplacingMergeTree(version) ORDER BY did SETTINGS ` + durable},
+	// A restart empties it.
+	{"TABLE", "atmirror_run", `(name String) ENGINE = Memory`},
+	{"VIEW", "records", `AS (WITH (SELECT (groupArray(did), groupArray(version)) FROM atmirror_erased FINAL) AS erased
+		SELECT ` + recordColumns + ` FROM atmirror_records FINAL WHERE empty(erased.1) OR version >= transform(did, erased.1, erased.2, toUInt64(0)))`},
 	// A repo that was forgotten has no status.
 	{"VIEW", "repos", `AS (SELECT did, head.2 AS rev, head.3 AS status, identity.2 AS handle, identity.3 AS host FROM atmirror_repos FINAL WHERE status != '')`},
 }

@@ -1,0 +1,144 @@
+package clickhouse
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/larkfeed/atmirror/client/internal/sink"
+)
+
+// A materialized view drops a second copy of a batch by its token. But the server stores the token and the rows
+// apart, so a crash can keep either without the other, and no query shows which. Tokens are therefore
+// trusted only within one run of the server. A commit notes the run before the views are first sent a
+// batch, and another says that they have it. If the run ends in between, the sink stops until a person has looked.
+
+var errCheckViews = errors.New("ClickHouse restarted while your materialized views were being sent a batch, so one of them may lack it or have it twice. " +
+	"The view records is exact: compare each with it, fill those that differ again, run DROP TABLE atmirror_check_views, and start the sink")
+
+// sending is how far a batch has come on its way to the materialized views.
+type sending struct {
+	// Run is the server's when they were first sent any of it.
+	Run  string `json:"run,omitempty"`
+	Done bool   `json:"done,omitempty"`
+}
+
+func (s *session) sendToViews(ctx context.Context, b batch) error {
+	if b.Views.Done {
+		return nil
+	}
+	hasViews, err := s.prepareViews(ctx)
+	if err != nil || !hasViews {
+		return err
+	}
+	first := b.Views.Run == ""
+	if first {
+		s.known.Store(b.Token, sending{})
+		if b.Views.Run, err = s.db.currentRun(ctx); err != nil {
+			return err
+		} else if err := s.commitSending(ctx, b); err != nil {
+			return err
+		}
+	}
+	for step := range b.Steps {
+		err := s.db.insertOnce(ctx, fmt.Sprintf("%s/%d", b.Token, step), `INSERT INTO changes SELECT `+recordColumns+`, sign `+b.records(step))
+		if !errors.Is(err, syscall.ECONNREFUSED) {
+			s.known.Delete(b.Token)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !first {
+		if err := s.db.askForCheckUnlessIn(ctx, b.Views.Run); err != nil {
+			return err
+		}
+	}
+	b.Views = sending{Done: true}
+	s.known.Store(b.Token, b.Views)
+	if err = s.commitSending(ctx, b); err == nil {
+		s.known.Delete(b.Token)
+	}
+	return err
+}
+
+func (s *session) commitSending(ctx context.Context, b batch) error {
+	return s.log.commit(ctx, func(next *state, _ uint64) { next.Batches[slices.IndexFunc(next.Batches, b.is)] = b })
+}
+
+// amend adds what a session that has ended knew and could not commit, unless another has been at work since.
+// That spares a check after a restart which cut no insert short.
+func (s *session) amend(stored *state) {
+	for i, b := range stored.Batches {
+		if views, found := s.known.Load(b.Token); found && stored.Term == s.term {
+			stored.Batches[i].Views = views.(sending)
+		}
+	}
+}
+
+// currentRun returns a name that the server knows until it restarts.
+func (d *database) currentRun(ctx context.Context) (string, error) {
+	run, err := queryRow[struct{ Name string }](ctx, d, `SELECT name FROM atmirror_run LIMIT 1`)
+	if err == nil && run.Name == "" {
+		run.Name = rand.Text()
+		err = d.exec(ctx, `INSERT INTO atmirror_run SELECT `+literal(run.Name))
+	}
+	return run.Name, err
+}
+
+func (d *database) askForCheckUnlessIn(ctx context.Context, run string) error {
+	if same, err := d.has(ctx, `FROM atmirror_run WHERE name = `+literal(run)); err != nil || same {
+		return err
+	}
+	return d.exec(ctx, `CREATE TABLE IF NOT EXISTS atmirror_check_views (unused Bool) ENGINE = Null COMMENT `+literal(errCheckViews.Error()))
+}
+
+func (d *database) refuseUntilChecked(ctx context.Context) error {
+	asked, err := d.has(ctx, `FROM system.tables WHERE database = currentDatabase() AND name = 'atmirror_check_views'`)
+	if asked {
+		return errCheckViews
+	}
+	return err
+}
+
+// prepareViews makes the tables that materialized views fill from changes, however
+// indirectly, remember tokens and sync their files. It reports whether there are any.
+func (s *session) prepareViews(ctx context.Context) (bool, error) {
+	type table struct {
+		Database, Name, Engine, Settings string
+		Feeds                            [][]string // databases and names
+	}
+	seen := map[string]bool{}
+	for names := []string{`(currentDatabase(), 'changes')`}; len(names) > 0; {
+		found, err := query[table](ctx, s.db, `
+			SELECT database, name, engine, engine_full AS settings, arrayMap((d, t) -> [d, t],
+				arrayPushBack(dependencies_database, target_database), arrayPushBack(dependencies_table, target_table)) AS feeds
+			FROM system.tables WHERE (database, name) IN [`+strings.Join(names, ", ")+`]`)
+		if err != nil {
+			return false, err
+		} else if len(found) < len(names) {
+			return false, sink.Passing(fmt.Errorf("the sink's user cannot see all of these tables, which its inserts fill: %s", strings.Join(names, ", ")))
+		}
+		names = nil
+		for _, t := range found {
+			for _, fed := range t.Feeds {
+				if name := list(fed); fed[1] != "" && !seen[name] {
+					seen[name], names = true, append(names, name)
+				}
+			}
+			const needed = durable + ", " + remembersTokens
+			lacks := slices.ContainsFunc(strings.Split(needed, ", "), func(setting string) bool { return !strings.Contains(t.Settings, setting) })
+			if lacks && strings.HasSuffix(t.Engine, "MergeTree") {
+				s.Logger.Info("the sink changes the settings of a materialized view's table, so that it counts each change once", "table", t.Name, "settings", needed)
+				if err := s.db.exec(ctx, `ALTER TABLE `+identifier(t.Database)+`.`+identifier(t.Name)+` MODIFY SETTING `+needed); err != nil {
+					return false, err
+				}
+			}
+		}
+	}
+	return len(seen) > 0, nil
+}

@@ -1,0 +1,80 @@
+//go:build interop
+
+package clickhouse
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/client"
+)
+
+// The mutation leaves the view as a crash can: with the token, and without the rows.
+func (f *fixture) crashInAView() {
+	s := f.begun()
+	beforeWrites(s, func(r *http.Request, body []byte) error {
+		if !bytes.HasPrefix(body, []byte("INSERT INTO changes")) {
+			return nil
+		}
+		_, err := f.server.Post(r.URL.Query(), string(body))
+		require.NoError(f, err)
+		f.sql(`ALTER TABLE "it's" UPDATE n = 0 WHERE true SETTINGS mutations_sync = 1`)
+		f.server.Crash()
+		return io.ErrUnexpectedEOF
+	})
+	require.Error(f, f.write(s, "1", oneRecord))
+	f.server.Start()
+	for _, previous := range []*session{s, nil} {
+		next := f.newSession()
+		next.previous = previous
+		require.ErrorIs(f, f.begin(next), errCheckViews)
+	}
+	require.Equal(f, "1\t0", f.sql("SELECT count(), (SELECT sum(n) FROM direct) FROM records"))
+
+	f.sql(`TRUNCATE chained; TRUNCATE "it's"; INSERT INTO "it's" SELECT record, count() FROM records GROUP BY record; DROP TABLE atmirror_check_views`)
+	require.NoError(f, f.write(f.begun(), "2", []client.Change{change("commit", "a", "2 - x")}))
+	f.holds("x:2")
+}
+
+// The server goes just before the views' insert, and then just after it.
+func (f *fixture) crashBesideAView() {
+	s := f.begun()
+	for i, at := range []string{"INSERT INTO changes", `"done":true`} {
+		s.db.client.Transport.(*http.Transport).DisableKeepAlives = true
+		s.db.client.CloseIdleConnections()
+		beforeWrites(s, func(_ *http.Request, body []byte) error {
+			if bytes.Contains(body, []byte(at)) {
+				f.server.Crash()
+			}
+			return nil
+		})
+		require.Error(f, f.write(s, "1", []client.Change{change("snapshot", fmt.Sprint(i), "1 - x")}))
+		f.server.Start()
+		next := f.newSession()
+		next.previous, s = s, next
+		require.NoError(f, f.begin(s))
+	}
+	f.holds("x:2")
+}
+
+func (f *fixture) erasure() {
+	s := f.begun()
+	require.NoError(f, f.write(s, "1", []client.Change{change("snapshot", "a", "1 - x", "2 - x"), change("snapshot", "b", "1 - y")}))
+	f.sql("CREATE TABLE late ENGINE = Memory AS SELECT * FROM atmirror_records")
+	require.NoError(f, f.write(s, "2", []client.Change{change("commit", "a", "2 x -")}))
+	purge := change("purge", "a")
+	purge.Status = statusErased
+	require.NoError(f, f.write(s, "3", []client.Change{purge}))
+	f.sql("ALTER TABLE atmirror_records DELETE WHERE false SETTINGS mutations_sync = 1") // Mutations end in order.
+	require.Equal(f, "b", f.sql("SELECT did FROM atmirror_records"))
+	f.holds("y:1")
+
+	f.sql("INSERT INTO atmirror_records SELECT * FROM late")
+	f.holds("y:1")
+	require.NoError(f, f.write(s, "4", []client.Change{change("snapshot", "a", "1 - z")}))
+	f.holds("y:1 z:1")
+}
