@@ -33,7 +33,12 @@ type Recovered struct {
 	// A Closed shard takes orders, and answers no read. A Refilling one lacks much that the hosts have.
 	Closed    bool `json:"closed,omitempty"`
 	Refilling bool `json:"refilling,omitempty"`
+	// Lacks says what the refill could not get back, until the operator accepts that.
+	Lacks string `json:"lacks,omitempty"`
 }
+
+// Partial reports whether the shard may lack repos that it had, and nobody has accepted that.
+func (r Recovered) Partial() bool { return r.Refilling || r.Lacks != "" }
 
 // Recovered is zero for a shard that has had no recovery. It is cheap.
 func (c *Cluster) Recovered(shard int) Recovered { return c.view.Load().Recovered[shard] }
@@ -152,7 +157,7 @@ func (r *recovery) apply(l *layout) {
 	for _, f := range r.Forks {
 		if l.Place[f.Shard] = []NodeID{f.Node}; f.Shard != l.metaSlot() {
 			last := l.Recovered[f.Shard]
-			l.Recovered[f.Shard] = Recovered{At: r.At, Date: r.Date, Count: last.Count + 1, Closed: true, Refilling: last.Refilling || !f.HasCopy}
+			l.Recovered[f.Shard] = Recovered{At: r.At, Date: r.Date, Count: last.Count + 1, Closed: true, Refilling: last.Refilling || !f.HasCopy, Lacks: last.Lacks}
 		}
 	}
 }
@@ -226,6 +231,7 @@ func (c *Cluster) ForkHere(ctx context.Context, shard int, export io.Reader) err
 }
 
 // EndRecovery clears the flags that are clear in the shards' entries, where no later recovery has begun.
+// Only the end of a refill can add what a shard lacks.
 func (c *Cluster) EndRecovery(ctx context.Context, shards map[int]Recovered) error {
 	_, err := c.request(ctx, change{Kind: changeRecovered, Recovered: shards})
 	return err
@@ -235,10 +241,23 @@ func (l *layout) endRecovery(shards map[int]Recovered) {
 	l.Recovered = maps.Clone(l.Recovered)
 	for shard, ended := range shards {
 		if r := l.Recovered[shard]; r.At == ended.At && r.At != 0 {
+			if r.Refilling || ended.Lacks == "" {
+				r.Lacks = ended.Lacks
+			}
 			r.Closed, r.Refilling = r.Closed && ended.Closed, r.Refilling && ended.Refilling
 			l.Recovered[shard] = r
 		}
 	}
+}
+
+// lossProblems are those that no move of shards can end.
+func (l *layout) lossProblems() []string {
+	short := slices.DeleteFunc(slices.Sorted(maps.Keys(l.Recovered)), func(shard int) bool { return l.Recovered[shard].Lacks == "" })
+	if len(short) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("shards %v were recovered only in part, so the apps' answers may be short, and exports are refused until `cluster recover --accept-partial`; in shard %d %s",
+		short, short[0], l.Recovered[short[0]].Lacks)}
 }
 
 func (l *layout) recoveryProblems() (problems []string) {

@@ -184,6 +184,7 @@ func (p *picture) status() Status {
 	slices.SortFunc(s.Nodes, func(a, b NodeStatus) int { return strings.Compare(a.Name, b.Name) })
 
 	s.Balanced = len(s.Problems) == 0 && moving == 0 && unready == 0 && p.atRest()
+	s.Problems = append(s.Problems, p.lossProblems()...)
 	return s
 }
 

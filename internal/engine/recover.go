@@ -27,7 +27,7 @@ type Recovery struct {
 	Exclusions *query.Exclusions `json:"exclusions,omitempty"`
 	// Confirmed carries it out. Otherwise it is only described.
 	Confirmed bool `json:"confirmed,omitempty"`
-	// AcceptPartial does nothing but take the refilling shards for whole.
+	// AcceptPartial does nothing but take the partial shards for whole.
 	AcceptPartial bool `json:"accept_partial,omitempty"`
 }
 
@@ -38,7 +38,7 @@ type RecoveryReport struct {
 	FromBackup []int     `json:"from_backup,omitempty"`
 	FromHosts  []int     `json:"from_hosts,omitempty"`
 	BackedUp   time.Time `json:"backed_up,omitzero"`
-	// Refilling says what each shard of an earlier recovery still waits for, if there is nothing else to do.
+	// Refilling says what each shard of an earlier recovery still waits for, or went on without, if there is nothing else to do.
 	Refilling map[int]string `json:"refilling,omitempty"`
 }
 
@@ -107,7 +107,7 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 
 // dropRevived drops the consumers that only a backup had.
 func (n *Node) dropRevived(ctx context.Context) error {
-	old := n.Refilling()
+	old := slices.DeleteFunc(n.PartialShards(), func(s int) bool { return !n.cluster.Recovered(s).Refilling })
 	if len(old) == 0 || len(old) == n.Shards() {
 		return nil
 	}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 const refillPoll = 2 * time.Second
 
 // refills tells when a shard that was recovered from a backup, or from nothing, has all that the hosts can give it.
+// It waits only so long for a host or a repo that fails. What it goes on without is noted in the layout, and so on every node's status.
 type refills struct {
 	n        *Node
 	named    *rpc.Method[int, map[string]bool]
@@ -44,20 +47,23 @@ func (n *Node) registerRefills() *refills {
 		if _, regained := f.regained.Load(s); !regained && n.cluster.Recovered(s).Refilling {
 			return hosts.Relisting{}, fmt.Errorf("shard %d has yet to learn which hosts it owns", s)
 		}
-		return n.hosts.Relisted(ctx, s, key)
+		return n.hosts.Relisted(ctx, s, key, n.cluster.Recovered(s).Partial())
 	})
 	f.reaches = rpc.Register(n.cluster.Calls(), "refill.reaches", rpc.Leader, n.hosts.Reaches)
 	f.awaited = rpc.Register(n.cluster.Calls(), "refill.awaited", rpc.Leader, func(_ context.Context, s int, _ none) (string, error) {
+		if r := n.cluster.Recovered(s); !r.Refilling && r.Lacks != "" {
+			return "apps read it, but " + r.Lacks, nil
+		}
 		what, _ := f.waitsFor.LoadOrStore(s, "it has yet to find its place in a relay's stream")
 		return what.(string), nil
 	})
 	return f
 }
 
-// Refilling returns the recovered shards that may still lack something that the hosts have.
-func (n *Node) Refilling() (shards []int) {
+// PartialShards returns the recovered shards that may lack repos, unless the operator has accepted that.
+func (n *Node) PartialShards() (shards []int) {
 	for s := range n.Shards() {
-		if n.cluster.Recovered(s).Refilling {
+		if n.cluster.Recovered(s).Partial() {
 			shards = append(shards, s)
 		}
 	}
@@ -66,7 +72,7 @@ func (n *Node) Refilling() (shards []int) {
 
 func (f *refills) describe(ctx context.Context) (map[int]string, error) {
 	shards := map[int]none{}
-	for _, s := range f.n.Refilling() {
+	for _, s := range f.n.PartialShards() {
 		shards[s] = none{}
 	}
 	return f.awaited.CallEach(ctx, shards)
@@ -75,7 +81,7 @@ func (f *refills) describe(ctx context.Context) (map[int]string, error) {
 // accept takes the open shards for whole.
 func (f *refills) accept(ctx context.Context) error {
 	ended := map[int]cluster.Recovered{}
-	for _, s := range f.n.Refilling() {
+	for _, s := range f.n.PartialShards() {
 		r := f.n.cluster.Recovered(s)
 		if r.Closed {
 			return fmt.Errorf("%w: shard %d is still being recovered: finish that first", cluster.ErrRefused, s)
@@ -94,13 +100,19 @@ func (f *refills) await(s int, l *shard.Leader) {
 	defer f.regained.Delete(s)
 	defer f.waitsFor.Delete(s)
 	refill := l.BeginRefill()
+	var unlisted []string
 	for _, step := range []func() error{
 		func() error { return f.regain(ctx, s) },
-		func() error { return f.relist(ctx, fmt.Sprint(s, recovered.At), refill) },
+		func() (err error) {
+			unlisted, err = f.relist(ctx, fmt.Sprint(s, recovered.At), refill)
+			return err
+		},
 		func() error {
 			return refill.Advance(ctx, func(names []string) (map[string]hosts.Reach, error) { return f.reachOf(ctx, names) })
 		},
-		func() error { return f.n.cluster.EndRecovery(ctx, map[int]cluster.Recovered{s: {At: recovered.At}}) },
+		func() error {
+			return f.n.cluster.EndRecovery(ctx, map[int]cluster.Recovered{s: {At: recovered.At, Lacks: describeLack(unlisted, refill)}})
+		},
 	} {
 		for err := step(); err != nil || ctx.Err() != nil; err = step() {
 			if f.waitsFor.Store(s, fmt.Sprint(err)); !syncx.Sleep(ctx, refillPoll) || !f.n.cluster.Recovered(s).Refilling {
@@ -108,6 +120,17 @@ func (f *refills) await(s int, l *shard.Leader) {
 			}
 		}
 	}
+}
+
+func describeLack(unlisted []string, refill *shard.Refill) string {
+	var parts []string
+	if len(unlisted) > 0 {
+		parts = append(parts, fmt.Sprintf("%d hosts could not be listed, such as %s", len(unlisted), slices.Min(unlisted)))
+	}
+	if refill.Missed > 0 {
+		parts = append(parts, fmt.Sprintf("%d repos could not be fetched, such as %s", refill.Missed, refill.Example))
+	}
+	return strings.Join(parts, ", and ")
 }
 
 // regain gives a shard back what no listing has: the hosts that it owns, and the repos of the configuration.
@@ -133,28 +156,29 @@ func (f *refills) regain(ctx context.Context, s int) error {
 }
 
 // relist succeeds once every host has been listed or given up, and has those questioned that cannot be listed.
-func (f *refills) relist(ctx context.Context, key string, refill *shard.Refill) error {
+// It returns those whose repos may be missing.
+func (f *refills) relist(ctx context.Context, key string, refill *shard.Refill) ([]string, error) {
 	parts, err := f.relisted.CallAll(ctx, key)
 	var all hosts.Relisting
 	for _, part := range parts {
 		all.Awaited, all.Example = all.Awaited+part.Awaited, cmp.Or(all.Example, part.Example)
 		all.RelaysRead, all.RelaysReading = all.RelaysRead+part.RelaysRead, all.RelaysReading+part.RelaysReading
-		all.Unlistable = append(all.Unlistable, part.Unlistable...)
+		all.Unlistable, all.Missed = append(all.Unlistable, part.Unlistable...), append(all.Missed, part.Missed...)
 	}
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case all.Awaited > 0:
-		return fmt.Errorf("%d hosts have yet to be listed, such as %s", all.Awaited, all.Example)
+		return nil, fmt.Errorf("%d hosts have yet to be listed, such as %s", all.Awaited, all.Example)
 	case all.RelaysReading > 0 || all.RelaysRead == 0 && len(f.n.hosts.Relays()) > 0:
-		return errors.New("a relay's list of repos has yet to be read")
+		return nil, errors.New("a relay's list of repos has yet to be read")
 	}
 	for _, host := range all.Unlistable {
 		if err := refill.Question(ctx, host); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return all.Missed, nil
 }
 
 func (f *refills) reachOf(ctx context.Context, names []string) (map[string]hosts.Reach, error) {

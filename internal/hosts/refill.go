@@ -17,6 +17,8 @@ type Relisting struct {
 	// Awaited counts the hosts that have yet to be listed, and Example names one, if possible one that fails.
 	Awaited int
 	Example string
+	// Missed are the hosts that are not awaited and have not been listed, though the shard may have had repos of theirs.
+	Missed []string
 	// Unlistable are the hosts that must be asked about each repo.
 	Unlistable []string
 	// These count the relays by the state of their lists of repos.
@@ -24,11 +26,14 @@ type Relisting struct {
 }
 
 // Relisted reports on the hosts that a shard owns. The first call with a key has them all listed again.
-func (s *Service) Relisted(ctx context.Context, shard int, key string) (Relisting, error) {
-	return atOwner(s, confirmed((*owner).relisted))(ctx, shard, key)
+// forgotten says that the shard may itself have lost which of them had repos.
+func (s *Service) Relisted(ctx context.Context, shard int, key string, forgotten bool) (Relisting, error) {
+	return atOwner(s, confirmed(func(o *owner, ctx context.Context, key string) (Relisting, error) {
+		return o.relisted(ctx, key, forgotten)
+	}))(ctx, shard, key)
 }
 
-func (o *owner) relisted(ctx context.Context, key string) (r Relisting, _ error) {
+func (o *owner) relisted(ctx context.Context, key string, forgotten bool) (r Relisting, _ error) {
 	since, ordered := o.relistings.Load(key)
 	if !ordered {
 		since = time.Now()
@@ -39,13 +44,18 @@ func (o *owner) relisted(ctx context.Context, key string) (r Relisting, _ error)
 		o.relistings.Store(key, since)
 	}
 	for name, h := range o.hosts() {
-		switch coverage := h.CoverageSince(since.(time.Time)); {
-		case name == o.s.cfg.Seed || o.s.Banned(name):
-		case coverage == sweep.Unlistable && h.Worth() == sweep.Vouched:
-			r.Unlistable = append(r.Unlistable, name)
+		switch coverage, held := h.CoverageSince(since.(time.Time), forgotten); {
+		case name == o.s.cfg.Seed || o.s.Banned(name) || coverage == sweep.Covered:
 		case coverage == sweep.Awaited:
 			if r.Awaited++; r.Example == "" || h.Status().Err != nil {
 				r.Example = name
+			}
+		default:
+			if coverage == sweep.Unlistable && h.Worth() == sweep.Vouched {
+				r.Unlistable = append(r.Unlistable, name)
+			}
+			if held {
+				r.Missed = append(r.Missed, name)
 			}
 		}
 	}
@@ -80,7 +90,7 @@ func (o *owner) reaches(ctx context.Context, names []string) (map[string]Reach, 
 	for name, status := range statuses {
 		coverage := sweep.Awaited
 		if h := known[name]; h != nil {
-			coverage = h.CoverageSince(time.Now())
+			coverage, _ = h.CoverageSince(time.Now(), true) // Some repo names it.
 		}
 		if coverage == sweep.Gone || o.s.Banned(name) {
 			reaches[name] = Gone

@@ -48,8 +48,8 @@ func (s *Server) exportOptions(r *http.Request) (o feed.Options, err error) {
 		return o, refuse("InvalidRequest", err.Error())
 	case o.Spec.Detail != changelog.Full && o.Spec.Detail != changelog.New:
 		return o, refuse("InvalidRequest", "an export needs the detail full or new")
-	case s.node.Refilling() != nil:
-		return o, refuse("Refilling", "recovered shards are still fetching what they lost: wait, or run `atmirror cluster recover --accept-partial`")
+	case s.node.PartialShards() != nil:
+		return o, refuse("Refilling", "recovered shards may lack repos: `atmirror cluster recover` says which, and with --accept-partial allows exports without them")
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), httpjson.Timeout)
 	defer cancel()

@@ -20,6 +20,10 @@ type Refill struct {
 	after   string // the last DID that it has come to
 	scanned bool
 	owed    map[string]actor.Time // since when each has been watched with its host up
+
+	// Missed counts the repos that it is past though they owe something. Example names one.
+	Missed  int
+	Example string
 }
 
 // BeginRefill returns once the shard has its place in the streams, so that it misses nothing that a later listing lacks.
@@ -95,6 +99,7 @@ func (f *Refill) drop(reachOf func([]string) (map[string]hosts.Reach, error)) (e
 			}
 			if reaches[host] == hosts.Gone || r.KeepsFailing(w, f.owed[r.DID]) {
 				delete(f.owed, r.DID)
+				f.Missed, f.Example = f.Missed+1, r.DID
 			} else {
 				example = r.DID + " " + host
 			}

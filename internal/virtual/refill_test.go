@@ -20,9 +20,11 @@ import (
 type refillStory struct {
 	faults   []string
 	backup   bool
+	alone    bool          // no other shard knows the host
 	waitsFor string        // what the mirror says while the fault lasts, if it waits
 	lasts    time.Duration // at least
 	ends     func(a *archived) (short bool)
+	lacks    string // what the mirror says that it has gone on without
 }
 
 var refillStories = []refillStory{
@@ -31,8 +33,12 @@ var refillStories = []refillStory{
 	{faults: []string{"host-down"}, waitsFor: "hosts have yet to be listed", lasts: 20 * time.Second, ends: acceptPartial},
 	{faults: []string{"account-503"}, backup: true, waitsFor: "repos have yet to be fetched", lasts: 20 * time.Second, ends: mend},
 	{faults: []string{"unlisted", "relay-list-500"}, waitsFor: "relay's list of repos", lasts: 20 * time.Second, ends: mend},
-	{faults: []string{"account-503"}, waitsFor: "repos have yet to be fetched", lasts: time.Minute, ends: func(*archived) bool { return true }},
+	{faults: []string{"account-503"}, waitsFor: "repos have yet to be fetched", lasts: time.Minute, ends: persist, lacks: "1 repos could not be fetched"},
+	{faults: []string{"host-down"}, waitsFor: "hosts have yet to be listed", lasts: 14 * time.Minute, ends: persist, lacks: "1 hosts could not be listed"},
+	{faults: []string{"host-down"}, alone: true, waitsFor: "hosts have yet to be listed", lasts: 14 * time.Minute, ends: persist, lacks: "1 hosts could not be listed"},
 }
+
+func persist(*archived) bool { return true }
 
 func mend(a *archived) bool {
 	require.NoError(a.t, a.world.End("last"))
@@ -47,17 +53,17 @@ func acceptPartial(a *archived) bool {
 }
 
 func TestRefills(t *testing.T) {
-	playSeeds(t, "TestRefillChild", pick(testing.Short(), 3, len(refillStories))) // The last two seeds take minutes.
+	playSeeds(t, "TestRefillChild", pick(testing.Short(), 3, len(refillStories)))
 }
 
 func TestRefillChild(t *testing.T) {
 	withBucket(t, func(a *archived) {
 		t, story := a.t, refillStories[*from%uint64(len(refillStories))]
-		a.size, a.cfg.Shards, a.cfg.Replicas = 2, 2, 1
+		a.size, a.cfg.Shards, a.cfg.Replicas = 2, pick(story.alone, 1, 2), 1
 		a.found("")
 		a.commit(0, time.Minute)
 		victim := int(*from) % a.world.NumRepos()
-		for shardOf := a.nodes[0].Cluster().ShardOf; shardOf(a.did(victim)[0]) == shardOf(a.world.Hosts()[a.world.Repo(victim).State().Host].URL); {
+		for shardOf := a.nodes[0].Cluster().ShardOf; !story.alone && shardOf(a.did(victim)[0]) == shardOf(a.world.Hosts()[a.world.Repo(victim).State().Host].URL); {
 			victim = (victim + 1) % a.world.NumRepos() // Something that is left must know that the host had repos.
 		}
 		lost := a.awaitBalance().Shards[a.nodes[0].Cluster().ShardOf(a.did(victim)[0])].Voters
@@ -96,7 +102,24 @@ func TestRefillChild(t *testing.T) {
 		}
 		count := a.firstCount(pick(story.waitsFor == "", 20*time.Second, 10*time.Minute))
 		require.True(t, (count == want && isCurrent()) != short, "the count is %d, of %d", count, want)
+		a.requireLack(story.lacks)
 	})
+}
+
+// requireLack checks that the mirror says what its shards lack, until that is accepted.
+func (a *archived) requireLack(lacks string) {
+	a.t.Helper()
+	node := a.nodes[0]
+	if lacks != "" {
+		require.NotEmpty(a.t, node.PartialShards())
+		require.Contains(a.t, fmt.Sprint(a.awaitBalance().Problems), lacks)
+		report, err := node.Recover(a.ctx, engine.Recovery{})
+		require.NoError(a.t, err)
+		require.Contains(a.t, fmt.Sprint(report.Refilling), lacks)
+		acceptPartial(a)
+	}
+	require.Empty(a.t, node.PartialShards())
+	require.Empty(a.t, a.awaitBalance().Problems)
 }
 
 // firstCount returns the first answer that is no error.

@@ -32,7 +32,7 @@ var (
 	bin     = flag.String("bin", "bin/larkfeed", "the mirror's program")
 	count   = flag.Int("nodes", 18, "how many nodes; with fewer, more shards lose their majority")
 	repos   = flag.Int("repos", 20000, "how many repos, of which nine tenths are active")
-	dead    = flag.Int("dead", 0, "how many dead hosts, which the refill gives up after a minute")
+	dead    = flag.Int("dead", 0, "how many dead hosts, for which the refill may wait 15 minutes")
 	rate    = flag.Float64("rate", 15000, "commits a second")
 	seed    = flag.Uint64("seed", 1, "of the network")
 	outage  = flag.Duration("outage", 15*time.Second, "the time from the loss to the operator's order")
@@ -166,10 +166,15 @@ type recovery struct {
 
 func checkWhole(ctx context.Context, node string) error {
 	var report recovery
-	if err := call(ctx, node+"/v1/cluster/recover", struct{}{}, &report); err != nil || len(report.Refilling) == 0 {
+	if err := call(ctx, node+"/v1/cluster/recover", struct{}{}, &report); err != nil {
 		return err
 	}
-	return fmt.Errorf("%v", report.Refilling)
+	for shard, why := range report.Refilling {
+		if *dead == 0 || !strings.Contains(why, "could not be listed") {
+			return fmt.Errorf("shard %d: %s", shard, why)
+		}
+	}
+	return nil
 }
 
 func await(ctx context.Context, what string, check func() error) (last error) {

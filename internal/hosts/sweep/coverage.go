@@ -2,9 +2,9 @@ package sweep
 
 import "time"
 
-// A failing host is given up after goneAfter if the mirror has ever loaded a repo from it, and otherwise after emptyGoneAfter.
+// A failing host is waited for until goneAfter if the mirror may have loaded a repo from it, and otherwise until emptyGoneAfter.
 const (
-	goneAfter      = 24 * time.Hour
+	goneAfter      = 15 * time.Minute
 	emptyGoneAfter = time.Minute
 )
 
@@ -20,21 +20,22 @@ const (
 )
 
 // CoverageSince counts only the listings that began after a time, which must be within this owner's.
-func (h *Host) CoverageSince(t time.Time) Coverage {
+// An owner that has forgotten what it knew of its hosts must take it that the mirror has held repos of each.
+func (h *Host) CoverageSince(t time.Time, forgotten bool) (_ Coverage, held bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s, patience := &h.saved, emptyGoneAfter
-	if s.Held {
+	if held = s.Held || forgotten; held {
 		patience = goneAfter
 	}
 	tooLong := func(since time.Time) bool { return !since.IsZero() && time.Since(since) >= patience }
 	switch {
-	case tooLong(s.Failing):
-		return Gone
 	case h.reachedAll.After(t):
-		return Covered
+		return Covered, held
+	case tooLong(s.Failing):
+		return Gone, held
 	case s.Failure == givenUp || tooLong(h.listing.failing) || h.pollsAreCheaperLocked():
-		return Unlistable
+		return Unlistable, held
 	}
-	return Awaited
+	return Awaited, held
 }
