@@ -55,15 +55,16 @@ func (o *outsider) restore(backup []byte) {
 }
 
 // first returns the first changes of a connection and a cursor after them, or the name of its refusal.
+// It reads until it has caught up, since an earlier cursor has no place yet in a shard that is slow to open.
 func (o *outsider) first(name, cursor string) (got client.Message, refusal string) {
 	mirrortest.Eventually(o.t, func(c *assert.CollectT) {
 		conn, err := client.Feed{Name: name}.Dial(o.t.Context(), o.Addr(), cursor)
 		require.NoError(c, err)
 		defer conn.Close()
-		for got = (client.Message{}); err == nil && (len(got.Changes) == 0 || got.Cursor == ""); {
+		for got = (client.Message{}); err == nil && (len(got.Changes) == 0 || got.Cursor == "" || !got.CaughtUp); {
 			var msg client.Message
 			msg, err = conn.Next()
-			got = client.Message{Changes: append(got.Changes, msg.Changes...), Cursor: msg.Cursor}
+			got = client.Message{Changes: append(got.Changes, msg.Changes...), Cursor: msg.Cursor, CaughtUp: got.CaughtUp || msg.CaughtUp}
 		}
 		if refused := new(client.Refusal); err == nil || assert.ErrorAs(c, err, &refused) {
 			refusal = refused.Name

@@ -138,3 +138,18 @@ That put a sound header over the one that the test then flipped. The scene now w
 `TestPage` once waited in vain for a liked post, and passed with the same seed. Asked directly, Larkfeed's list of top posts was empty for 3 seeds of 14.
 Since the simulator's likes took their real shape, most name posts that its small network lacks, and Larkfeed tried only the 50 leaders. A mirror of chosen repos would show the same.
 It now tries 1,000. The test is unchanged, and passed 24 runs of 24.
+
+## A search that took 15 s
+
+Under the race detector, a search in the tests of old formats sometimes met its deadline. We suspected a hang in the new read path, and 32 runs of that test alone showed nothing.
+Alone was the mistake. With the whole package, every read was slow, and the profile had a quarter of all CPU in `debug.Stack`: in a race build Pebble notes who opened each table, and the runtime formats stacks under one lock.
+So the tests of one process starve each other, however many cores there are. `engine` had met this, and got a process for each test, which mended one package.
+
+The race stages now build against a copy of Pebble that leaves the note empty. Its other checks stay on, and a leaked iterator still fails `Close`.
+On five busy cores the package went from 133 s and four failed tests to 60 s and none (one run each).
+
+## A cursor with no place in one shard
+
+`TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn` took a consumer's first cursor, made a backup, and expected the cursor to go on after the restore. Once it was refused.
+A feed begins after half a second even if a shard has not opened yet. Such a cursor stands for that shard's last ack, which a restore cannot vouch for, so the refusal was right.
+With one shard delayed by 2 s, three runs of four failed in the same way. The test now reads until `caught_up`, and passes with the delay.
