@@ -1,4 +1,4 @@
-package atmirror_test
+package upgrades_test
 
 import (
 	"context"
