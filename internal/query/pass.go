@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,6 +19,7 @@ type pass struct {
 	ctx    context.Context
 	shards []int
 	errs   []error // a shard that has one is passed over
+	order  []int   // the shards' places, as they are visited
 	moment *store.Moment
 	turn   time.Time // since when it has had a turn, or zero
 }
@@ -36,7 +38,7 @@ func (q *Service) pass(ctx context.Context, shards []int, e effort, read func(*p
 	if e == costly && q.turns.refuses(ctx) {
 		return slices.Repeat([]error{ErrOverloaded}, len(shards))
 	}
-	p := &pass{q: q, ctx: ctx, shards: shards, errs: q.views.barrierAll(ctx, shards)}
+	p := &pass{q: q, ctx: ctx, shards: shards, order: visitingOrder(q.passes.Add(1), len(shards)), errs: q.views.barrierAll(ctx, shards)}
 	defer p.endTurn()
 	if slices.Contains(p.errs, nil) && (e == slight || p.awaitTurn(0)) {
 		p.moment = q.cfg.Moments.Take()
@@ -46,11 +48,17 @@ func (q *Service) pass(ctx context.Context, shards []int, e effort, read func(*p
 	return p.errs
 }
 
-// awaitTurn fails the shards from a place on if it gets none.
-func (p *pass) awaitTurn(from int) bool {
+// visitingOrder differs from one pass to the next. The first read of a shard loads its summaries and indexes its
+// open layer. Passes in one order would all do that for the same shard at the same time, at the speed of one core.
+func visitingOrder(pass uint64, shards int) []int {
+	return rand.New(rand.NewPCG(pass, 0)).Perm(shards) //nolint:gosec // It need only differ.
+}
+
+// awaitTurn fails all but the first shards in the order if it gets none.
+func (p *pass) awaitTurn(visited int) bool {
 	var err error
 	if p.turn, err = p.q.turns.take(p.ctx); err != nil {
-		for i := from; i < len(p.errs); i++ {
+		for _, i := range p.order[min(visited, len(p.order)):] {
 			p.errs[i] = cmp.Or(p.errs[i], err)
 		}
 	} else if p.q.turns.size == 1 {
@@ -71,7 +79,11 @@ func (p *pass) each(fn func(i int, v store.View) error) {
 	var next atomic.Int64
 	left := func() int { return len(p.shards) - int(next.Load()) }
 	visit := func() {
-		if i := int(next.Add(1)) - 1; i < len(p.shards) && p.errs[i] == nil {
+		n := int(next.Add(1)) - 1
+		if n >= len(p.order) {
+			return
+		}
+		if i := p.order[n]; p.errs[i] == nil {
 			if p.errs[i] = p.ctx.Err(); p.errs[i] == nil {
 				p.errs[i] = p.q.scrub.At(p.moment, p.shards[i], func(v store.View) error { return fn(i, v) })
 			}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
@@ -49,6 +50,7 @@ type Service struct {
 	calls   calls
 	gate    *gate
 	turns   *turns
+	passes  atomic.Uint64
 
 	rankings *rankings
 	versions sync.Map // app name -> chosenVersion
