@@ -94,6 +94,9 @@ func (r *Reader) Version(ctx context.Context) (int, error) {
 
 // Sum returns the value of each counter.
 func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
+	if r.q.turns.refuses(ctx) {
+		return nil, ErrOverloaded
+	}
 	ref, err := r.app(ctx)
 	if err != nil {
 		return nil, err

@@ -53,6 +53,8 @@ type sizedAnswer[Resp any] struct {
 // and is asked again with more room.
 type sizedMethod[Req, Resp any] struct {
 	gate   *gate
+	turns  *turns
+	effort effort
 	method *rpc.Method[sizedRequest[Req], sizedAnswer[Resp]]
 	usual  func(Req) int // the bytes that an answer seldom exceeds
 }
@@ -82,7 +84,7 @@ func registerSized[Req, Resp any](q *Service, name string, e effort, usual func(
 			})
 		})
 	}
-	return sizedMethod[Req, Resp]{q.gate, rpc.RegisterJoint(q.cluster.Calls(), name, handler), usual}
+	return sizedMethod[Req, Resp]{q.gate, q.turns, e, rpc.RegisterJoint(q.cluster.Calls(), name, handler), usual}
 }
 
 // Call asks one shard.
@@ -98,6 +100,9 @@ func (m sizedMethod[Req, Resp]) CallEach(ctx context.Context, reqs map[int]Req) 
 
 // callWithin is CallEach, but returns memory.ErrTooLarge rather than ask again for more than most bytes.
 func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req, most int) (map[int]Resp, error) {
+	if m.effort == costly && m.turns.refuses(ctx) {
+		return nil, ErrOverloaded
+	}
 	claim := memory.ClaimOf(ctx)
 	asking := make(map[int]sizedRequest[Req], len(reqs))
 	for s, req := range reqs {

@@ -73,7 +73,7 @@ func (t *turns) limitLocked() int {
 	return min(t.size+t.extra+t.overdue, mostWidening*t.size)
 }
 
-// refuses is a look ahead, which saves the barrier of a read that would be refused.
+// refuses is a look ahead, so that a read which would be refused reserves no memory, asks no other node and passes no barrier.
 func (t *turns) refuses(ctx context.Context) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
