@@ -60,9 +60,40 @@ at 0.8 to 1.6 billion with 37. Layers decide it, not depth, and counters alone l
   The random test missed that, and `apptest` caught it.
 - With one core no queue for turns formed, since the waiting reads were all in the scheduler's.
 
+## The first counts after a load
+
+Their p99 was worse than the release's. A shard's first read loads its summaries and indexes its open layer. The release did that in 64 goroutines.
+Passes all went through the shards in one order, so they waited for each other, or did the same work twice. Each pass now has its own order.
+
+One node of 6 cores on a shared machine, one run each. The figures are the p99 in ms of the first 4 s of counts, and then of the next 3.
+
+| Commits a second | One order | Own orders |
+|---|---|---|
+| 5,000 | 87, then 36 | 34, then 43 |
+| 1,500 | 25, then 7 | 121, then 7, beside a compiler |
+
+Bundles and summaries took 0.37 s of the 1.29 s that counts had in the first run's profile. So the cause is likely, but these runs do not prove the cure,
+and none reached 0.3 s or a refusal. It has not been run at full size.
+
+## A flood
+
+We guessed that one node refuses what the others have served. But each of three nodes has every shard, and a peer's call is never refused.
+We found, by reading, that a refusal came after the read had reserved its memory, 256 KiB for each word of a search. Past half of the budget,
+each reservation first tries all 64 shards. The queue is now looked at before that. What that gains by itself has not been measured.
+
+We also tried to judge a request only once, at that point, counting those still in their barriers and the reads that each is likely to make.
+Single runs of 5,000 searches a second, on 2,000 connections to each node:
+
+| Answered in time, a second; p99 lag of commits, s | Judged at the first turn | Judged once, at the start |
+|---|---|---|
+| One node of 6 cores | 67; 0.22 | 173; 0.09 |
+| Three of 2 | 381; 0.10 | 108; 0.15 |
+| The same with no earlier read, beside tests, and with a stricter count | 44; 0.34 | 0; 10.3 |
+
+It was not kept. Our reading of the last row is that a node which has timed no turn admits everybody, and can then refuse none of them.
+Such a design needs a hard bound on unfinished requests, and not only an estimate.
+
 ## What is left
 
-- The p99 of single counts is worse than the release's, and up to 3% were refused at a low rate. No profile was taken. They are the first reads after a
-  load, and an eighth of the cores is all that reads get while commits are late.
-- A flood of thirty times the capacity still collapses. Our guess is that refusals fill the cores, commits run late, and the 32 reads that may always queue then share one core.
+- A flood of thirty times the capacity must be taken to collapse still. While commits are late, the 32 reads that may always queue share one core.
 - A search starts a cursor in every layer of every shard, and that was most of its profile.
