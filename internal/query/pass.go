@@ -35,9 +35,6 @@ const (
 
 // pass runs read once the shards are up to date, and returns an error or nil for each.
 func (q *Service) pass(ctx context.Context, shards []int, e effort, read func(*pass)) []error {
-	if e == costly && q.turns.refuses(ctx) {
-		return slices.Repeat([]error{ErrOverloaded}, len(shards))
-	}
 	p := &pass{q: q, ctx: ctx, shards: shards, order: visitingOrder(q.passes.Add(1), len(shards)), errs: q.views.barrierAll(ctx, shards)}
 	defer p.endTurn()
 	if slices.Contains(p.errs, nil) && (e == slight || p.awaitTurn(0)) {
@@ -57,7 +54,7 @@ func visitingOrder(pass uint64, shards int) []int {
 // awaitTurn fails all but the first shards in the order if it gets none.
 func (p *pass) awaitTurn(visited int) bool {
 	var err error
-	if p.turn, err = p.q.turns.take(p.ctx); err != nil {
+	if p.turn, err = p.q.turns.take(p.ctx, visited > 0); err != nil {
 		for _, i := range p.order[min(visited, len(p.order)):] {
 			p.errs[i] = cmp.Or(p.errs[i], err)
 		}

@@ -94,9 +94,11 @@ func (r *Reader) Version(ctx context.Context) (int, error) {
 
 // Sum returns the value of each counter.
 func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
-	if r.q.turns.refuses(ctx) {
-		return nil, ErrOverloaded
+	done, err := r.q.turns.admit(ctx)
+	if err != nil {
+		return nil, err
 	}
+	defer done()
 	ref, err := r.app(ctx)
 	if err != nil {
 		return nil, err

@@ -85,9 +85,11 @@ func (r *Reader) hiddenBound(rg Range) int {
 
 // scan reads the shards that have lists, or with nil the range's one list in all shards.
 func (r *Reader) scan(ctx context.Context, rg Range, maxHidden int, lists map[int][]list) (entries []IndexEntry, next []byte, err error) {
-	if r.q.turns.refuses(ctx) { // A refusal should not cost a request for each shard.
-		return nil, nil, ErrOverloaded
+	done, err := r.q.turns.admit(ctx) // A refusal should not cost a request for each shard.
+	if err != nil {
+		return nil, nil, err
 	}
+	defer done()
 	ref, err := r.app(ctx)
 	if err != nil {
 		return nil, nil, err

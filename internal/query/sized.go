@@ -100,8 +100,12 @@ func (m sizedMethod[Req, Resp]) CallEach(ctx context.Context, reqs map[int]Req) 
 
 // callWithin is CallEach, but returns memory.ErrTooLarge rather than ask again for more than most bytes.
 func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req, most int) (map[int]Resp, error) {
-	if m.effort == costly && m.turns.refuses(ctx) {
-		return nil, ErrOverloaded
+	if m.effort == costly {
+		done, err := m.turns.admit(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
 	}
 	claim := memory.ClaimOf(ctx)
 	asking := make(map[int]sizedRequest[Req], len(reqs))

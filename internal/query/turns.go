@@ -3,23 +3,13 @@ package query
 import (
 	linked "container/list"
 	"context"
-	"errors"
 	"runtime"
 	"runtime/metrics"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
-// ErrOverloaded refuses a request before any work has been done for it.
-var ErrOverloaded = errors.New("the node has more reads than it can answer in time; try again shortly, or on another node")
-
 const (
-	// A request is refused if it would wait longer than burstWait for its first turn. Once the
-	// queue has not been empty for that long, it is no burst, and the limit is steadyWait.
-	burstWait, steadyWait = 400 * time.Millisecond, 40 * time.Millisecond
-	// leastQueue is how many may wait however long turns take.
-	leastQueue = 32
 	// A read looks for a free turn to share its shards with after helpAfter, and goes to the back of the queue after turnLasts.
 	helpAfter, turnLasts = 500 * time.Microsecond, 20 * time.Millisecond
 	// One that cannot, since it is within one shard, holds others up for overdueAfter at most.
@@ -27,13 +17,6 @@ const (
 	// While reads wait, turns are added or taken back every lookEvery, up to mostWidening times their usual number.
 	lookEvery, mostWidening = 5 * time.Millisecond, 16
 )
-
-type requestKey struct{}
-
-// ForRequest marks the reads of one request. Only its first can get [ErrOverloaded], so no work is done in vain.
-func ForRequest(ctx context.Context) context.Context {
-	return context.WithValue(ctx, requestKey{}, new(atomic.Bool))
-}
 
 // turns lets a few reads at a time use the cores. The others sleep in order of arrival, and not in the scheduler's
 // queues, where commits would wait behind them and all would end together, too late for their clients.
@@ -43,15 +26,21 @@ type turns struct {
 	commitsLate  func() bool
 	coresInUse   func() int
 
-	mu       sync.Mutex
-	held     int
-	extra    int         // turns that make up for those whose holders wait for the disk
-	overdue  int         // turns that have lasted so long that they no longer count
-	queue    linked.List // of chan struct{}
-	mean     time.Duration
-	queuedAt time.Time // since when the queue has not been empty
-	dealtAt  time.Time
-	looking  bool
+	mu      sync.Mutex
+	held    int
+	extra   int         // turns that make up for those whose holders wait for the disk
+	overdue int         // turns that have lasted so long that they no longer count
+	queue   linked.List // of *waiter, by rank
+	dealtAt time.Time
+	looking bool
+	admission
+}
+
+// waiter is a read that wants a turn.
+type waiter struct {
+	request *request // nil unless it is a client's
+	rank    time.Time
+	dealt   chan error
 }
 
 func newTurns(commitsLate func() bool) *turns {
@@ -73,61 +62,52 @@ func (t *turns) limitLocked() int {
 	return min(t.size+t.extra+t.overdue, mostWidening*t.size)
 }
 
-// refuses is a look ahead, so that a read which would be refused reserves no memory, asks no other node and passes no barrier.
-func (t *turns) refuses(ctx context.Context) bool {
+// take waits for a turn, and returns its start for give. A read that has yielded one goes to the back of the queue.
+func (t *turns) take(ctx context.Context, yielded bool) (began time.Time, err error) {
+	r := requestOf(ctx)
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.refusesLocked(ctx)
-}
-
-func (t *turns) refusesLocked(ctx context.Context) bool {
-	if t.queue.Len() < leastQueue {
-		return false
-	} else if admitted, _ := ctx.Value(requestKey{}).(*atomic.Bool); admitted == nil || admitted.Load() {
-		return false
-	}
-	wait := t.mean * time.Duration(t.queue.Len()) / time.Duration(t.limitLocked())
-	return wait > burstWait || wait > steadyWait && time.Since(t.queuedAt) > burstWait
-}
-
-// take waits for a turn, and returns its start for give.
-func (t *turns) take(ctx context.Context) (began time.Time, err error) {
-	t.mu.Lock()
-	if t.refusesLocked(ctx) {
-		t.mu.Unlock()
-		return began, ErrOverloaded
-	} else if admitted, _ := ctx.Value(requestKey{}).(*atomic.Bool); admitted != nil {
-		admitted.Store(true)
-	}
 	if t.takeFreeLocked() {
+		t.beginLocked(r)
 		t.mu.Unlock()
 		return time.Now(), nil
 	}
+	w := &waiter{r, time.Now(), make(chan error, 1)}
 	if t.queue.Len() == 0 {
-		t.queuedAt, t.dealtAt = time.Now(), time.Now()
+		t.queuedAt, t.dealtAt = w.rank, w.rank
 	}
 	if !t.looking {
 		t.looking = true
 		time.AfterFunc(lookEvery, t.look)
 	}
-	dealt := make(chan struct{})
-	place := t.queue.PushBack(dealt)
+	if !yielded {
+		w.rank = r.rankAt(w.rank)
+	}
+	place := t.queueLocked(w)
 	t.mu.Unlock()
 	select {
-	case <-dealt:
-		return time.Now(), nil
+	case err := <-w.dealt:
+		if err == nil {
+			began = time.Now()
+		}
+		return began, err
 	case <-ctx.Done():
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	select {
-	case <-dealt:
+	if t.queue.Remove(place); len(w.dealt) > 0 && <-w.dealt == nil {
 		t.held--
 		t.dealLocked()
-	default:
-		t.queue.Remove(place)
 	}
 	return began, ctx.Err()
+}
+
+func (t *turns) queueLocked(w *waiter) *linked.Element {
+	for e := t.queue.Back(); e != nil; e = e.Prev() {
+		if !e.Value.(*waiter).rank.After(w.rank) {
+			return t.queue.InsertAfter(w, e)
+		}
+	}
+	return t.queue.PushFront(w)
 }
 
 func (t *turns) takeFreeLocked() bool {
@@ -152,15 +132,21 @@ func (t *turns) give(began time.Time) {
 	if took > overdueAfter {
 		t.overdue = max(t.overdue-1, 0)
 	}
-	t.mean += (min(took, overdueAfter) - t.mean) / 16
+	t.spent += min(took, overdueAfter)
 	t.held--
 	t.dealLocked()
 }
 
 func (t *turns) dealLocked() {
-	for ; t.queue.Len() > 0 && t.held < t.limitLocked(); t.held++ {
-		close(t.queue.Remove(t.queue.Front()).(chan struct{}))
-		t.dealtAt = time.Now()
+	for t.queue.Len() > 0 && t.held < t.limitLocked() {
+		w := t.queue.Remove(t.queue.Front()).(*waiter)
+		if t.dropsLocked(w) {
+			w.dealt <- ErrOverloaded
+			continue
+		}
+		t.beginLocked(w.request)
+		t.held, t.dealtAt = t.held+1, time.Now()
+		w.dealt <- nil
 	}
 }
 

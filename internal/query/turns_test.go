@@ -16,6 +16,7 @@ import (
 type crowd struct {
 	t *testing.T
 	*turns
+	barrier time.Duration
 	running sync.WaitGroup
 
 	tally             sync.Mutex
@@ -28,7 +29,13 @@ func newCrowd(t *testing.T) *crowd {
 }
 
 func (c *crowd) read(ctx context.Context, lasts time.Duration) error {
-	began, err := c.take(ctx)
+	done, err := c.admit(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	time.Sleep(c.barrier)
+	began, err := c.take(ctx, false)
 	if err == nil {
 		time.Sleep(lasts)
 		c.give(began)
@@ -80,19 +87,19 @@ func TestABurstIsServedAndALastingOverloadIsShed(t *testing.T) {
 func TestReadsYieldToLateCommitsButNotToTheDiskOrALongRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		timed := func(c *crowd) time.Duration {
-			c.arrive(leastQueue, 0)
+			c.arrive(leastWaiting, 0)
 			c.running.Wait()
 			return c.slowest
 		}
-		require.Equal(t, leastQueue*time.Millisecond, timed(newCrowd(t)))
+		require.InDelta(t, leastWaiting*time.Millisecond, timed(newCrowd(t)), float64(time.Millisecond)) // The last request may be alone.
 
 		late := newCrowd(t)
 		late.commitsLate, late.coresInUse = func() bool { return true }, func() int { return 0 }
-		require.Equal(t, 2*leastQueue*time.Millisecond, timed(late))
+		require.Equal(t, 2*leastWaiting*time.Millisecond, timed(late))
 
 		waitsForTheDisk := newCrowd(t)
 		waitsForTheDisk.coresInUse = func() int { return 0 }
-		require.Less(t, timed(waitsForTheDisk), leastQueue*time.Millisecond*2/3)
+		require.Less(t, timed(waitsForTheDisk), leastWaiting*time.Millisecond*2/3)
 
 		blocked := newCrowd(t)
 		var long sync.WaitGroup
