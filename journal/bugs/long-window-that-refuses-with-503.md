@@ -32,4 +32,26 @@ Nothing shows that a fix is impossible. The last column says that it would also 
 **A second form lost too** (fb0bede). Only a pace with twenty successes running was kept, and only after two failures running. With `BenchmarkModelledHosts`, the bucket of one a second
 refused 1.3% of its whole first hour for 2.1%, and was used to 93.5% for 95%. The window of five minutes refused 2.5% for 1.45%, and two of thirty recovered hosts stayed at half their pace.
 
-**Tests.** `budget/quota_test.go`. `budget.TestASlowTokenBucketThatRefusesWith503IsKeptToInItsFirstHour` is expected to fail.
+**A third form is kept.** Both earlier ones forgot the pace and then tried to get it back cheaply. This one does not touch it: a trial begins by sending at twice the pace, and two failures end it.
+It lasts a quarter as many requests as the host has just served running, so a host that still fails at random seldom ends it by chance. With a fixed eight requests, 2 of 300 such hosts stayed slow; now none does.
+
+A trace showed that the windows had other causes. A trial could come before any pace had been learnt, and so threw away each window's lesson. And a counted window was spent faster each time, which one that slides cannot follow.
+
+| Limiter; the hour after the first minute, six seeds | Refused before | Doubling first | Also those two fixed |
+|---|---|---|---|
+| Bucket of 1 a second | 1.2 to 1.3% | 0.37 to 0.43% | the same |
+| Bucket of 2 a second | 0.8 to 0.9% | 0.28 to 0.58% | the same |
+| Bucket of 10 in 10 s | 1.5 to 1.9% | 0.55 to 0.91% | the same |
+| Bucket of 30 a minute | 2.9 to 7.1% | 0.9 to 1.7% | the same |
+| Sliding, 60 a minute | 1.9 to 4.9% | 1.9 to 4.2% | 0.11% |
+| 3,000 in five minutes | up to 1.8% | up to 1.8% | 0.02% |
+
+| Also tried | Why not |
+|---|---|
+| After a refusal, lower the ceiling by one request for the cycle's length | Deep buckets gained a little, and the bucket of one was used to only 83 to 93%. |
+| No trials above five requests a second | 4 of 300 hosts that had been unwell were still slow after five minutes. Only those with a window of minutes are spared now. |
+| Spread a counted window over its first half | Our windows drift against a host's that follow the clock, and in the second hour 1.9% were refused. |
+
+A deep, slow bucket still passes 0.5% in its first hour, which at 30 a minute is nine refusals. It hides a pace that is too high for minutes, and each refusal takes only 2.5% off.
+
+**Tests.** `budget/quota_test.go` and `budget/odd_test.go`.

@@ -41,4 +41,21 @@ They no longer count. At that distance three requests can still be under way whe
 **Cost.** A request under such a name waits for two more exchanges with owners, about 20 ms. If another program shares the mirror's address, hosts on
 one platform that it also reads share one allowance.
 
-**Test.** `TestTwoNamesOfOneServerShareItsLimit`, and `budget/sharing_test.go`, where `TestFiftyAddressesOfOneServerShareItsLimit` is expected to fail.
+**Test.** `TestTwoNamesOfOneServerShareItsLimit`, and `budget/sharing_test.go`.
+
+**A third attempt, kept.** The earlier ones waited for a refusal, or kept a fixed half of the count back. But the count warns before it refuses. A name that others have caused a refusal now leaves a margin of the count
+alone, once for each request under way. A reply from inside the margin lengthens its pause fourfold, and one from outside halves it. Each refusal makes the margin four times as large, up to half the count.
+In the model, over twenty minutes after the first three (or the first two windows), one seed:
+
+| Count | Beside | Before: used, refused | Half the count, at most 64 | Twice its root | A margin that grows (kept) |
+|---|---|---|---|---|---|
+| 10 a second | 49 addresses | 95%, 10.1% | 72%, 0.25% | the same | 73%, 0.24% |
+| 10 a second | 1 address | 97%, 0.35% | 53%, 0 | the same | 80%, 0.01% |
+| 100 in 10 s | 49 addresses | 98%, 8.9% | 71%, 0 | 99%, **4.2%** | 83%, 0 |
+| 3,000 in 5 minutes | 49 addresses | 99%, 1.6% | 100%, 0 | 100%, 0 | 100%, 0 |
+| 10 a second | A program that takes 5 | **0.38** a second | 0.83 | 0.83 | 5.1 |
+| 10 a second | A program that takes 2 | 7.9 a second | 3.4 | 3.4 | 6.5 |
+
+The fifth row was a surprise: the old pause, which fell only after 200 successes, already did the harm for which the second attempt had been dropped.
+A program that asks for more than the whole of a one-second count still leaves the mirror three requests a minute, of which a tenth are refused.
+The old test counted the first minute, and lives on as `TestFiftyAddressesOfOneServerAreNotRefusedAtFirst`.

@@ -230,6 +230,7 @@ func (h *Host) Ready(now Time, r Route, urgent bool) Time {
 	case h.fronted(r) && h.front.even.next > now:
 		return h.front.even.next
 	}
+	overdue += h.sharing.reserved(b.ledger.limit-b.ledger.hidden) * (1 + outstanding)
 	return b.ready(now, outstanding, overdue, urgent, !h.CountIsShared())
 }
 

@@ -128,12 +128,18 @@ func TestTrialsOfALimiterThatRefusesWith503BecomeRare(t *testing.T) {
 
 // The trials that let an unwell host recover cost a true limiter some refusals.
 func TestASlowTokenBucketThatRefusesWith503IsKeptToInItsFirstHour(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
+	for seed := range uint64(3) {
 		l := &limiter{limit: 1, window: time.Second, bucket: true, bare: true, refusal: Unavailable}
-		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: l})
+		w := newWorld(seed, 40*ms, map[Route]*limiter{Repo: l})
 		w.run(time.Minute)
 		w.check(t, time.Hour, 1)
-	})
+	}
+}
+
+func TestALargeWindowOfMinutesThatRefusesWith503IsLearntOnce(t *testing.T) {
+	w := newWorld(2, 40*ms, map[Route]*limiter{Repo: {limit: 3000, window: 5 * time.Minute, bare: true, refusal: Unavailable}})
+	w.run(5 * time.Minute)
+	w.check(t, time.Hour, 10)
 }
 
 // Such pages show no count, so the windows that the mirror assumes drift from the host's.

@@ -76,8 +76,10 @@ func (s *quota) ready(now Time, outstanding int) Time {
 		served = 0
 	}
 	switch {
-	case s.limit == 0, s.spacing == 0 && s.over(now), served+outstanding < s.limit:
+	case s.limit == 0, s.spacing == 0 && (s.over(now) || served+outstanding < s.limit):
 		return now
+	case served+outstanding < s.limit: // A window that slides has room only as fast as the last one was spent, so all are spent alike.
+		return max(now, s.start+min(s.window/2/time.Duration(s.limit), time.Second/firstRate)*time.Duration(served+outstanding))
 	case outstanding > 0:
 		return now + awaitReport
 	case s.spacing > 0 && s.skips > 0:

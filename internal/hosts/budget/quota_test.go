@@ -14,6 +14,7 @@ func TestASlowLimiterThatRefusesWith503IsKeptToInItsFirstHour(t *testing.T) {
 		{limit: 300, window: time.Minute},
 		{limit: 150, window: 5 * time.Minute},
 		{limit: 20, window: 10 * time.Second},
+		{limit: 60, window: time.Minute, sliding: true},
 	} {
 		l.bare, l.refusal = true, Unavailable
 		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: &l})

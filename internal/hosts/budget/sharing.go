@@ -9,9 +9,10 @@ import (
 const (
 	// A count is no longer taken for shared once replies have shown no sign of that for this long.
 	sharingTime = 10 * time.Minute
-	// The pause of a name that is crowded out grows to this, and halves after so many successes.
-	maxCrowdedPause = time.Minute
-	roomySuccesses  = 200
+	// A first refusal makes a name leave so many requests of such a count alone, or this part of it if that is more.
+	leastMargin, leastMarginPart = 2, 50
+	// The pause of a name that is crowded out lies between these.
+	leastCrowdedPause, maxCrowdedPause = 250 * time.Millisecond, time.Minute
 )
 
 // sharing is the proof that a host's count holds requests which this budget did not allow.
@@ -28,9 +29,9 @@ type sharing struct {
 
 	seen Time // the latest proof, or zero
 
-	pause    time.Duration // after the latest refusal
+	margin   int           // in requests; it grows with each refusal
+	pause    time.Duration // after the latest reply that found too little left
 	pausedAt Time
-	served   int // since the pause last changed
 }
 
 // tick is a reading of a host's count. Of the permits taken, at least settled were in it or will never be.
@@ -80,18 +81,25 @@ func (c *sharing) observe(route Route, t tick) {
 	}
 }
 
-// giveWay takes in a reply. Those whom no common budget joins all meet each new window, and most are refused.
-// So each stays away for longer and longer, and for a time of its own, until there is room for those that come.
+// reserved is how much of a count is left alone for each request under way, and for the next. Others may send
+// beside each, and some have not seen the count lately.
+func (c *sharing) reserved(limit int) int { return min(c.margin, limit/2) }
+
+// giveWay takes in a reply. One that finds the count within the margin shows that too many are sending at once, before any is refused.
+// So each of them stays away for longer and longer, and for a time of its own, until there is room for those that come.
 func (c *sharing) giveWay(now Time, b *bucket, r Report, granted Time) {
+	spent := r.Outcome == Refused && r.Limit > 0 && r.Remaining == 0
 	switch {
 	case c.seen == 0:
-		c.pause = 0
-	case r.Outcome == Succeeded:
-		if c.served++; c.served >= roomySuccesses {
-			c.pause, c.served = c.pause/2, 0
+		c.margin, c.pause = 0, 0
+	case r.Limit == 0:
+	case !spent && r.Remaining >= c.reserved(r.Limit):
+		c.pause /= 2
+	case granted > c.pausedAt:
+		if spent {
+			c.margin = min(max(4*c.margin, leastMargin, r.Limit/leastMarginPart), r.Limit)
 		}
-	case r.Outcome == Refused && r.Limit > 0 && r.Remaining == 0 && granted > c.pausedAt:
-		c.pause, c.pausedAt, c.served = min(max(4*c.pause, time.Second), maxCrowdedPause), now, 0
+		c.pause, c.pausedAt = min(max(4*c.pause, leastCrowdedPause), maxCrowdedPause), now
 		spread := rand.New(rand.NewPCG(uint64(r.Ticket), 0)).Int64N(int64(c.pause / 2))
 		b.paused = max(b.paused, now+c.pause-time.Duration(spread))
 	}

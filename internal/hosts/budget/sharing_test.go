@@ -84,8 +84,35 @@ func TestNamesThatAreCrowdedOutGiveWay(t *testing.T) {
 }
 
 func TestFiftyAddressesOfOneServerShareItsLimit(t *testing.T) {
+	names := fiftyNames()
+	crowd(names)
+	crowd(names)
+	var served, refused int
+	for range 10 {
+		ok, not := crowd(names)
+		served, refused = served+ok, refused+not
+	}
+	assert.Less(t, refused, served/200)
+	assert.Greater(t, served, 4000, "the count allows 6,000")
+}
+
+// Before their first replies they look like fifty servers.
+func TestFiftyAddressesOfOneServerAreNotRefusedAtFirst(t *testing.T) {
 	testenv.ExpectFailure(t, func(t *testing.T) {
 		_, refused := crowd(fiftyNames())
 		assert.LessOrEqual(t, refused, 5)
 	})
+}
+
+func TestHalfOfACountIsUsedBesideAProgramThatSpendsTheOther(t *testing.T) {
+	l := &limiter{limit: 100, window: 10 * time.Second}
+	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: l})
+	var served, refused int
+	for at := w.now; at < 20*time.Minute; at += 200 * ms {
+		w.run(at - w.now)
+		l.serve(w.now)
+		served, refused = served+w.ok, refused+w.refused
+	}
+	assert.Less(t, refused, served/200)
+	assert.Greater(t, served, 5400, "6,000 are left")
 }

@@ -10,7 +10,8 @@ import (
 // is taken to be shedding load, and its failures count as refusals. If going slower turns out not to help, that is taken back.
 //
 // A host that is unwell for a while looks just the same, and going slower then seems to have cured it. So the limit is put
-// to trials: it is forgotten, and only a limiter brings it back at once, and at the same rate.
+// to trials. First the pace is doubled for some requests, and two failures bear the limit out. If they do not come, it is
+// forgotten, and only a limiter brings it back at once, and at the same rate. That costs about ten refusals.
 
 const (
 	// Of the last 32 replies so many have failed, in at least so many runs.
@@ -22,9 +23,13 @@ const (
 
 	// A trial comes this long after a limit was learnt, and four times as long after each that bears it out.
 	firstTrial, rarestTrial = time.Minute, 24 * time.Hour
-	// It begins after so many successes running, since a host that is still unwell would bear anything out.
+	// At so fast a pace and so long a window, a trial would cost a hundred refusals and shut the host for minutes.
+	dearTrialRate, dearTrialRound = 5, 2 * time.Minute
+	// A trial begins after so many successes running, since a host that is still unwell would bear anything out.
 	trialSuccesses = 4
-	// While it lasts, so many failures among the last 8 replies are enough.
+	// Its first part takes a quarter as many replies as were served running, so that chance seldom brings these failures.
+	maxHurried, hurriedFailures = 64, 2
+	// While its second part lasts, so many failures among the last 8 replies are enough.
 	trialTime, trialFailures = 10 * time.Second, 4
 )
 
@@ -46,13 +51,18 @@ type trial struct {
 	successes int           // running
 	rate      float64       // that the latest has tested
 	ends      Time
+
+	hurried, failed int // replies at twice the pace, and the failures among them
 }
 
 // sheds takes in a reply, and reports whether it is a refusal in the form of a failure.
 // A retry is no evidence of shedding, since its account may be one that always fails.
 func (h *Host) sheds(now Time, b *bucket, outcome Outcome, retry bool) bool {
 	s := &b.shedding
-	if s.trialIsDue(now, outcome, &b.pace) {
+	if s.trial.hurried > 0 || s.trialIsDue(now, outcome, &b.pace) {
+		if s.hurry(now, outcome, &b.pace) {
+			return false
+		}
 		s.beginTrial(now, b.pace.rate)
 		h.forgetPace(b, b.pace.rate)
 	}
@@ -112,7 +122,26 @@ func (s *shedding) trialIsDue(now Time, outcome Outcome, p *pace) bool {
 	} else if p.rate < 2*minRate { // Every illness ends there, so two that agree show little.
 		wait = min(wait, 4*firstTrial)
 	}
-	return t.owed && now-s.since >= wait && outcome >= Succeeded && t.successes >= trialSuccesses && now <= p.limited
+	worthIt := p.ceiling > 0 && (p.rate < dearTrialRate || p.round < dearTrialRound)
+	return t.owed && worthIt && now-s.since >= wait && outcome >= Succeeded && t.successes >= trialSuccesses && now <= p.limited
+}
+
+// hurry takes in a reply of a trial's first part, and reports whether the limit may still stand.
+func (s *shedding) hurry(now Time, outcome Outcome, p *pace) bool {
+	t := &s.trial
+	if outcome < Failed {
+		return true
+	} else if outcome == Unavailable {
+		t.failed++
+	}
+	if t.failed >= hurriedFailures {
+		p.tokens -= max(0, float64(t.hurried)/2-hurriedFailures) // What was served early is paid back.
+		s.beginTrial(now, p.rate)
+		s.begin(now, s.trial)
+		return true
+	}
+	t.hurried, p.tokens = t.hurried+1, p.tokens+0.5
+	return t.hurried <= min(t.successes/4, maxHurried)
 }
 
 // found reports whether the latest trial was of about this rate.
