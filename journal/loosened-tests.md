@@ -110,7 +110,7 @@ A model that had written none of it read the changed tests. No edit was found to
 | "A deletion in a gap, where the export is always empty" | Hidden at 15 s, and purged five minutes later | The rule of 5 s could purge an account that had moved. |
 | `small/quiet`, one scene in `actor`, and every test that injects a deletion | The directory stays busy | The same. Only virtual time and the full `quiet` now purge at a silent directory. |
 | Two bounds on a shard's layers in `store` | 76, not 56 | They use the product's constant, which was raised. |
-| `ALoneNodeSaysWhatItCannotRepair` | Flips 20 places, not 7, and 13 must start, not 4. But the last eighth of the layers' table is left out, and damage to the largest table may stop every start. | The tables' contents have changed. |
+| `ALoneNodeSaysWhatItCannotRepair` | Flips 20 places, not 7, and 13 must start, not 4. But the last eighth of the layers' table was left out until [the scrub could find it](scrub.md#blocks-that-no-scan-reads), and damage to the largest table may stop every start. | The tables' contents have changed. |
 | `playRestores`, and the root's tests of cursors after a restore | A cursor that the backup has must now pass. One that lags, and was given out later, may pass or not. | That is the new behaviour, and each must still end exact. They missed [a second reading of a mark](bugs/what-timelines-missed.md). |
 | `ASalvageOutlastsDamageOutsideRecords` | Two shards may lose their apps' rows | Only if the flipped block is shown to hold both. |
 | `customer-billion`, `serve` | Lookups go to one node. 24,000 repos, not 34,000. | One link cannot carry more answers. `serve` is new since then, and takes less disk so. |

@@ -61,3 +61,12 @@ one shard. In 3 it refused to start: twice the block held a group's own start-up
 ## Not done
 
 Cutting a damaged table block out on a lone node. Pebble's `Excise` could remove a dead copy's range, but a block holds other repos' keys too.
+
+## Blocks that no scan reads
+
+A flipped bit in the last eighth of a small table was never reported, and the test left that place out. It lay in the table's index of blob files, which says which of their values the table
+still needs. Pebble reads it only to rewrite a blob file, and tests its checksum then, so no read can be wrong. But that rewrite fails every minute from then on. A table's filter is of the same kind:
+only lookups read it, and they fail.
+
+Both are derived from the rows. So the pass now ends by checking them, and has a table with a damaged one compacted, which reads neither. Reporting it as other damage is reported lost: that rebuilds
+each shard in the table from its peers, and does nothing for a lone node. With each byte of a table flipped in turn, every other place failed the scan. The test keeps every seventh.

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -112,8 +114,8 @@ var falsehood = verifytest.Encode(map[string]any{"text": "never written"})
 // flip stops the node and changes a byte in the middle of its largest data file of a kind.
 func (w *world) flip(suffix string) { w.flipAt(suffix, 4) }
 
-// flipAt is flip so many eighths into the file.
-func (w *world) flipAt(suffix string, eighths int) {
+// flipAt is flip so many eighths into the file, whose name it returns.
+func (w *world) flipAt(suffix string, eighths int) (name string) {
 	w.t.Helper()
 	// A merge after the compaction could leave a file that the node has no use for, and so never reads.
 	require.NoError(w.t, w.node.stopWork())
@@ -129,7 +131,6 @@ func (w *world) flipAt(suffix string, eighths int) {
 	}
 	require.NoError(w.t, w.node.Close())
 	var largest []byte
-	var name string
 	for _, file := range files {
 		data, err := os.ReadFile(file)
 		if errors.Is(err, os.ErrNotExist) {
@@ -140,6 +141,7 @@ func (w *world) flipAt(suffix string, eighths int) {
 	}
 	largest[len(largest)*eighths/8] ^= 0x10
 	require.NoError(w.t, os.WriteFile(name, largest, 0o600))
+	return name
 }
 
 // These stand for suffixes, and pick the tables of stages and merged layers, or the blob files with the stages' pages.
@@ -382,18 +384,32 @@ func TestALoneNodeSaysWhatItCannotRepair(t *testing.T) {
 	}
 }
 
+// inDerivedBlock reports whether a place is in a table's filter or its index of blob files, which a compaction makes anew.
+func inDerivedBlock(t *testing.T, file string, eighths int) bool {
+	data, err := os.ReadFile(file)
+	require.NoError(t, err)
+	at := uint64(len(data) * eighths / 8)
+	data[at] ^= 0x10 // as it was
+	table, err := sstable.NewMemReader(data, sstable.ReaderOptions{Merger: &pebble.Merger{Name: "atmirror.sum"}})
+	require.NoError(t, err)
+	defer table.Close()
+	layout, err := table.Layout()
+	require.NoError(t, err)
+	return slices.ContainsFunc(append(layout.Filter, sstable.NamedBlockHandle{Handle: layout.BlobReferenceIndex}), func(b sstable.NamedBlockHandle) bool {
+		return b.Length > 0 && b.Offset <= at && at < b.Offset+b.Length+block.TrailerLen
+	})
+}
+
 func damageEachEighth(t *testing.T, suffix string, mustStart int32) {
 	var started atomic.Int32
 	t.Cleanup(func() { require.GreaterOrEqual(t, started.Load(), mustStart, "few rows are needed to start") })
 	for eighths := 1; eighths < 8; eighths++ {
-		if suffix == ofLayers && eighths == 7 {
-			break // The rows of so small a table have ended.
-		}
 		t.Run(fmt.Sprint(eighths, " eighths"), func(t *testing.T) {
 			w := newWorld(t, sized(29, 8, 1000), quiet)
 			w.node.merger.SpareRate.Store(-1) // The stages are to stay.
 			w.converge()
-			w.flipAt(suffix, eighths)
+			file := w.flipAt(suffix, eighths)
+			derived := suffix != ofPages && inDerivedBlock(t, file, eighths)
 			scrubbing(&w.cfg)
 			node, err := Start(t.Context(), w.cfg)
 			if err != nil {
@@ -402,6 +418,14 @@ func damageEachEighth(t *testing.T, suffix string, mustStart int32) {
 			}
 			w.node = node
 			started.Add(1)
+			if derived {
+				w.eventually(func() error {
+					_, err := os.Stat(file)
+					return unless(errors.Is(err, os.ErrNotExist), "the table has not been written anew")
+				})
+				w.sound()
+				return
+			}
 			w.reportsDamageAndAnswersRightly()
 		})
 	}

@@ -25,6 +25,9 @@ func (pass *scrubPass) checkSums(s int) (worked bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if p.From == nil && !p.SkipsRecords {
+		sv.mendTables(s, pass.rest)
+	}
 	return true, errors.Join(store.Shard(s).SaveChecksums(sv.cfg.DB, p), pass.rest())
 }
 

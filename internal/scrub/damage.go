@@ -222,10 +222,16 @@ func (sv *Service) probe(s int) error {
 	for {
 		if err := sv.cfg.Yield(); err != nil {
 			return err
-		} else if err := sv.Committed(s, func(v store.View) error { return sv.readOn(v, &p) }); err != nil || p.From == nil {
+		} else if err := sv.Committed(s, func(v store.View) error { return sv.readOn(v, &p) }); err != nil {
 			return err
+		} else if p.From == nil {
+			break
 		}
 	}
+	if !p.SkipsRecords {
+		sv.mendTables(s, sv.cfg.Yield)
+	}
+	return nil
 }
 
 // FoundBadFile has a shard rebuilt. A lone replica cannot be, so there the

@@ -43,13 +43,15 @@ type Stats struct {
 	// of which no replica had a sound copy.
 	Rebuilds int64 `json:"rebuilds"`
 	Marked   int64 `json:"repos_damaged"`
+	// Mended counts the tables that were damaged outside their rows, and have been written anew.
+	Mended int64 `json:"tables_mended,omitempty"`
 	// Damage describes the shards with rows that cannot be read or rebuilt.
 	Damage []string `json:"damage,omitempty"`
 }
 
 // Stats leaves Folds to the caller.
 func (sv *Service) Stats() Stats {
-	stats := Stats{Records: sv.records.Load(), Rebuilds: sv.rebuilds.Load(), Marked: sv.marked.Load()}
+	stats := Stats{Records: sv.records.Load(), Rebuilds: sv.rebuilds.Load(), Marked: sv.marked.Load(), Mended: sv.mended.Load()}
 	sv.cfg.Reports.badRows.Range(func(s, err any) bool {
 		stats.Damage = append(stats.Damage, fmt.Sprintf("shard %d: %.200v", s, err))
 		return true

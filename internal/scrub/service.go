@@ -61,7 +61,7 @@ type Service struct {
 
 	probing atomic.Bool // while probeFiles has shards to read
 
-	records, rebuilds, marked atomic.Int64
+	records, rebuilds, marked, mended atomic.Int64
 }
 
 // New must be called before the cluster starts. The service lasts as long as ctx.

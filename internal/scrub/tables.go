@@ -39,3 +39,18 @@ func (sv *Service) cutOut(info pebble.DataCorruptionInfo) {
 		})
 	}
 }
+
+// mendTables ends a reading of a shard that has met no damage, with the blocks that no scan reads.
+func (sv *Service) mendTables(s int, pause func() error) {
+	mended, err := sv.cfg.Cache.MendTables(sv.ctx, sv.cfg.DB, store.Shard(s), pause)
+	for _, path := range mended {
+		sv.cfg.Logger.Warn("a table was damaged outside its rows, and has been written anew", "file", path)
+		sv.mended.Add(1)
+	}
+	if err != nil && sv.ctx.Err() == nil {
+		sv.cfg.Logger.Warn("a shard's tables could not all be checked and mended", "shard", s, "err", err)
+	}
+	if store.IsBadFile(err) {
+		sv.FoundBadFile(s, err)
+	}
+}
