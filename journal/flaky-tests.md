@@ -153,3 +153,12 @@ On five busy cores the package went from 133 s and four failed tests to 60 s and
 `TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn` took a consumer's first cursor, made a backup, and expected the cursor to go on after the restore. Once it was refused.
 A feed begins after half a second even if a shard has not opened yet. Such a cursor stands for that shard's last ack, which a restore cannot vouch for, so the refusal was right.
 With one shard delayed by 2 s, three runs of four failed in the same way. The test now reads until `caught_up`, and passes with the delay.
+
+## Deletions that came late
+
+`TestAPassFitsItsStepsToTheDisk` failed twice on busy cores with `ErrNoRoom`, and in none of 280 other runs. Its disk is in memory, so the real one's space was no cause.
+Stalling one in twelve deletions for 0.4 s of real time made 4 runs fail. Stalls of 50 ms, and stalls only where files are created or in the eraser, made none fail.
+
+Pebble deletes files in a goroutine of its own, and begins the next rewrite of a blob file at once. Five rewrites ahead of their deletions used up the room, the last gave up, and rewrites then
+rested for a minute. So the next step met garbage that is usually gone. A node just makes that step again, but the test demands that none fails, and still does.
+The test's disk now sleeps for a microsecond of virtual time before a rewrite's file is created, which ends only when the deletions are done.

@@ -23,6 +23,11 @@ type smallDisk struct {
 }
 
 func (d *smallDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == rewriteCategory {
+		// Pebble deletes a job's inputs in the background, and begins the next job at once. Virtual
+		// time passes only once they are gone, so the room that this job finds is not left to chance.
+		time.Sleep(time.Microsecond)
+	}
 	if fn := d.compacting.Load(); fn != nil && category == compactionCategory {
 		(*fn)()
 	}
@@ -172,7 +177,7 @@ func TestAPassFitsItsStepsToTheDisk(t *testing.T) {
 			time.Sleep(time.Minute)
 			write()
 			require.NoError(t, db.Flush())
-			synctest.Wait()
+			time.Sleep(time.Millisecond) // The rewrites end.
 		}
 		require.NoError(t, o.Eraser.AwaitPass(t.Context(), db, ReadWipes(db), unhurried))
 		require.Less(t, disk.used(), int64(rows*valueBytes*21/20))
