@@ -6,6 +6,9 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // AppRows reads a shard's app rows as they were when it was opened. It is for one goroutine. Close it soon.
@@ -23,7 +26,7 @@ type AppRows struct {
 // OpenAppRows needs no snapshot.
 func (v View) OpenAppRows() (*AppRows, error) {
 	r := &AppRows{view: v}
-	if r.fail(r.recallList()); r.err == nil && r.list.open == 0 && r.bounded(v.Shard.key(tagOldPublished)).First() {
+	if r.fail(r.recallList()); r.err == nil && r.list.open == 0 && r.bounded(v.Shard.key(kv.TagOldPublished)).First() {
 		r.fail(ErrUpgrading)
 	}
 	if r.err != nil {
@@ -69,7 +72,7 @@ func (r *AppRows) between(lo, hi []byte) *pebble.Iterator {
 	return r.it
 }
 
-func (r *AppRows) bounded(prefix key) *pebble.Iterator { return r.between(prefix, prefix.end()) }
+func (r *AppRows) bounded(prefix kv.Key) *pebble.Iterator { return r.between(prefix, prefix.End()) }
 
 func (r *AppRows) value() []byte {
 	value, err := r.it.ValueAndErr()
@@ -84,21 +87,21 @@ func (r *AppRows) layersOf(app uint32) []Layer {
 }
 
 // find passes fn the row, if l has one, for each of some sorted keys. The row is valid during the call.
-func (r *AppRows) find(l *Layer, keys [][]byte, fn func(i int, found row)) {
+func (r *AppRows) find(l *Layer, keys [][]byte, fn func(i int, found kv.Row)) {
 	if bundles, ok := r.bundlesOf(l.layerID); ok {
 		bundles.find(keys, fn)
 		return
 	}
 	var it *pebble.Iterator
-	var at key
+	var at kv.Key
 	prefix, inBlock := 0, false
 	for i, k := range keys {
 		if l.inBlocks() && appKind(k) != kindIndex && !r.summary(l).mayHave(k) {
 			continue
 		}
 		if it == nil {
-			if at = l.prefix(make(key, 0, 64), r.view.Shard); l.inBlocks() {
-				at = at.tag(partBlock)
+			if at = l.prefix(make(kv.Key, 0, 64), r.view.Shard); l.inBlocks() {
+				at = at.Tag(partBlock)
 			}
 			it, prefix = r.bounded(at), len(at)
 		}
@@ -117,8 +120,8 @@ func (r *AppRows) find(l *Layer, keys [][]byte, fn func(i int, found row)) {
 			r.page.reset(r.value())
 		}
 		r.page.seek(k)
-		if r.fail(r.page.err()); bytes.Equal(r.page.key, k) {
-			fn(i, r.page.row)
+		if r.fail(r.page.err()); bytes.Equal(r.page.Key, k) {
+			fn(i, r.page.Row)
 		}
 	}
 }
@@ -133,18 +136,10 @@ func (r *AppRows) newest(layers []Layer, k []byte) (value []byte, found bool) {
 	repo, keys := repoOf(k), [][]byte{k}
 	for i := len(layers) - 1; i >= 0 && !found && r.err == nil; i-- {
 		if l := &layers[i]; r.mayHold(l, repo) {
-			r.find(l, keys, func(_ int, row row) { value, found = row.copy(), true })
+			r.find(l, keys, func(_ int, row kv.Row) { value, found = row.CopyValue(), true })
 		}
 	}
 	return value, found
-}
-
-// copy returns the value, or nil for a deletion.
-func (r row) copy() []byte {
-	if r.deleted {
-		return nil
-	}
-	return append([]byte{}, r.value...)
 }
 
 func (r *AppRows) get(k []byte) ([]byte, error) {
@@ -168,7 +163,7 @@ func (r *AppRows) Earlier(k []byte, stages []Layer, pending *Pending) ([]byte, e
 		return value, r.err
 	}
 	if written, found := pending.find(r.view.Shard.unplacedKey(nil, k)); found {
-		return layerID{tag: tagOpened}.storedRow(k, written.value).copy(), r.err
+		return layerID{tag: kv.TagOpened}.storedRow(k, written.Value).CopyValue(), r.err
 	}
 	return r.get(k)
 }
@@ -185,10 +180,10 @@ func (v View) Sums(app uint32, names [][]byte) ([]int64, error) {
 	}
 	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(names[a], names[b]) })
 	for n, i := range order {
-		keys[n] = Space{App: app}.counter(make(key, 0, 2+len(names[i])), names[i])
+		keys[n] = Space{App: app}.counter(make(kv.Key, 0, 2+len(names[i])), names[i])
 	}
 	for _, l := range r.layersOf(app) {
-		r.find(&l, keys, func(n int, found row) { sums[order[n]] += varint(found.value) })
+		r.find(&l, keys, func(n int, found kv.Row) { sums[order[n]] += codec.Varint(found.Value) })
 	}
 	return sums, r.Close()
 }

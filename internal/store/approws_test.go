@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -294,7 +295,7 @@ func TestAppRowsAgreeWithMapsWhileLayersMerge(t *testing.T) {
 		}
 		m.lead().mergeAll()
 		m.compare()
-		require.Zero(t, d.count(tagStage)+d.count(tagOpened))
+		require.Zero(t, d.count(kv.TagStage)+d.count(kv.TagOpened))
 		rows := len(m.private) + len(m.index) + len(slices.DeleteFunc(slices.Collect(maps.Values(m.sums)), func(n int64) bool { return n == 0 }))
 		require.EqualValues(t, rows, m.layers()[0].rows, "deletions and sums of zero are left out")
 	})
@@ -336,8 +337,8 @@ func TestAbandonLeavesOtherIDsAlone(t *testing.T) {
 			for i := range 1 + 600*id {
 				w.PutRunPart(id, i, nil)
 			}
-			w.set(d.Shard.key(tagStage).u64(id).str("key"), nil)
-			w.set(d.Shard.key(tagPack).u64(id).str("path"), nil)
+			w.set(d.Shard.key(kv.TagStage).U64(id).Str("key"), nil)
+			w.set(d.Shard.key(kv.TagPack).U64(id).Str("path"), nil)
 		})
 	}
 	for _, id := range []uint64{0, 2} {
@@ -346,5 +347,5 @@ func TestAbandonLeavesOtherIDsAlone(t *testing.T) {
 	ids, err := d.Intents()
 	require.NoError(t, err)
 	require.Equal(t, []uint64{1}, ids)
-	require.Equal(t, []int{601, 1, 1}, []int{d.count(tagRun), d.count(tagStage), d.count(tagPack)})
+	require.Equal(t, []int{601, 1, 1}, []int{d.count(kv.TagRun), d.count(kv.TagStage), d.count(kv.TagPack)})
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // An erased account's entries are set aside while some consumers still need them. They are then
@@ -14,30 +16,30 @@ const (
 	asideHurried = 'h' // DID: its erasure waits for no consumer
 )
 
-func (s Shard) aside(kind byte) key { return s.key(tagAside).tag(kind) }
+func (s Shard) aside(kind byte) kv.Key { return s.key(kv.TagAside).Tag(kind) }
 
-func (s Shard) asideOf(kind byte, did string) key { return s.aside(kind).str(did).tag(0).clip() }
+func (s Shard) asideOf(kind byte, did string) kv.Key { return s.aside(kind).Str(did).Tag(0).Clip() }
 
 // SetAside keeps a copy of an entry, and takes its run, if it has one, from the log's.
 func (w *Writes) SetAside(did string, position uint64, entry []byte, run uint64, purge bool) {
-	w.set(w.Shard.aside(asideEntry).u64(position), entry)
-	w.set(w.Shard.asideOf(asideOfRepo, did).u64(position), key(nil).u64(run))
+	w.set(w.Shard.aside(asideEntry).U64(position), entry)
+	w.set(w.Shard.asideOf(asideOfRepo, did).U64(position), kv.Key(nil).U64(run))
 	if run != 0 {
-		w.delete(w.Shard.key(tagChangeRun).u64(position))
+		w.delete(w.Shard.key(kv.TagChangeRun).U64(position))
 	}
 	if purge {
-		w.set(w.Shard.asideOf(asidePurge, did).u64(position), nil)
+		w.set(w.Shard.asideOf(asidePurge, did).U64(position), nil)
 	}
 }
 
 // AsideEntry returns the entry that was set aside from a position, or nil.
 func (v View) AsideEntry(position uint64) ([]byte, error) {
-	return v.copyOf(v.Shard.aside(asideEntry).u64(position))
+	return v.copyOf(v.Shard.aside(asideEntry).U64(position))
 }
 
 // NextAside returns the first such entry after a position, or nil.
 func (v View) NextAside(after uint64) (position uint64, entry []byte, err error) {
-	rest, entry, err := v.first(v.Shard.aside(asideEntry), key(nil).u64(after+1))
+	rest, entry, err := v.first(v.Shard.aside(asideEntry), kv.Key(nil).U64(after+1))
 	if rest == nil {
 		return 0, nil, err
 	}
@@ -64,19 +66,19 @@ func (w *Writes) DropAside(v View, did string) (all bool, err error) {
 			return errStop
 		}
 		position, run := binary.BigEndian.Uint64(rest), binary.BigEndian.Uint64(value)
-		w.delete(prefix.u64(position))
-		w.delete(w.Shard.aside(asideEntry).u64(position))
+		w.delete(prefix.U64(position))
+		w.delete(w.Shard.aside(asideEntry).U64(position))
 		if run == 0 {
 			return nil
 		}
-		return w.deletePrefix(v, w.Shard.key(tagRun).u64(run))
+		return w.deletePrefix(v, w.Shard.key(kv.TagRun).U64(run))
 	})
 	return all, err
 }
 
 // withoutAsideRuns wraps add, so that it is given no row of the runs that are set aside.
 func (v View) withoutAsideRuns(add func(k, value []byte)) (func(k, value []byte), error) {
-	runs, prefix := map[string]bool{}, v.Shard.key(tagRun)
+	runs, prefix := map[string]bool{}, v.Shard.key(kv.TagRun)
 	err := v.scanValues(v.Shard.aside(asideOfRepo), nil, func(_, run []byte) error {
 		runs[string(run)] = true
 		return nil
@@ -90,13 +92,13 @@ func (v View) withoutAsideRuns(add func(k, value []byte)) (func(k, value []byte)
 
 // SetHurried says whether an account's erasure is to wait for no consumer.
 func (w *Writes) SetHurried(did string, hurried bool) {
-	k := w.Shard.aside(asideHurried).str(did)
+	k := w.Shard.aside(asideHurried).Str(did)
 	w.move(!hurried, k, hurried, k)
 }
 
 // IsHurried reports that.
 func (v View) IsHurried(did string) (bool, error) {
-	return v.get(v.Shard.aside(asideHurried).str(did), func([]byte) error { return nil })
+	return v.get(v.Shard.aside(asideHurried).Str(did), func([]byte) error { return nil })
 }
 
 // Hurried returns the first n such accounts.

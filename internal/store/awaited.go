@@ -26,7 +26,7 @@ func awaitedQueueOf(s *actor.State) (Queue, bool) {
 func (w *Writes) moveAwaited(did string, old, now *actor.State) {
 	was, had := awaitedQueueOf(old)
 	if is, has := awaitedQueueOf(now); was != is {
-		w.move(had, w.Shard.queue(was).str(did), has, w.Shard.queue(is).str(did))
+		w.move(had, w.Shard.queue(was).Str(did), has, w.Shard.queue(is).Str(did))
 	}
 }
 

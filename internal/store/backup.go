@@ -13,6 +13,8 @@ import (
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // A backup of a shard is two sections, each of Sets and range deletions in key order, which apply to the same section of its base.
@@ -42,20 +44,20 @@ type BackupNote struct {
 	layers  []Layer // the open one is last
 }
 
-func (c *codec) backupNote(n *BackupNote, copies *string) {
-	texts(c, &n.nonce, copies)
-	numbers(c, &n.backups, &n.cut)
-	for i := 0; i < len(n.layers) || len(c.in) > 0; i++ {
-		if !c.writing {
+func codeNote(c *codec.Codec, n *BackupNote, copies *string) {
+	codec.Texts(c, &n.nonce, copies)
+	codec.Numbers(c, &n.backups, &n.cut)
+	for i := 0; i < len(n.layers) || len(c.In) > 0; i++ {
+		if !c.Writing {
 			n.layers = append(n.layers, Layer{})
 		}
-		c.layer(&n.layers[i])
+		codeLayer(c, &n.layers[i])
 	}
 }
 
-func (s Shard) backupKey(note []byte) key {
+func (s Shard) backupKey(note []byte) kv.Key {
 	sum := sha256.Sum256(note)
-	return append(s.key(tagBackup), sum[:]...)
+	return append(s.key(kv.TagBackup), sum[:]...)
 }
 
 // NoteUpload records that a mark has been, or is about to be, stored outside the cluster.
@@ -73,8 +75,8 @@ func (v View) BackupBase(note []byte) (*BackupNote, error) {
 	} else if !found {
 		return nil, ErrUnknownBase
 	}
-	n, c, copies := &BackupNote{copies: roaring64.New()}, codec{in: note}, ""
-	if c.backupNote(n, &copies); c.failed {
+	n, c, copies := &BackupNote{copies: roaring64.New()}, codec.Codec{In: note}, ""
+	if codeNote(&c, n, &copies); c.Failed {
 		return nil, fmt.Errorf("%w: the note of a backup", ErrCorrupt)
 	}
 	return n, n.copies.UnmarshalBinary([]byte(copies))
@@ -138,14 +140,14 @@ func (b *Backup) plan() error {
 func (b *Backup) encodeNote() error {
 	b.note.copies.RunOptimize()
 	copies, err := b.note.copies.ToBytes()
-	c := codec{writing: true}
-	c.backupNote(b.note, new(string(copies)))
-	b.noteRow = c.out
+	c := codec.Codec{Writing: true}
+	codeNote(&c, b.note, new(string(copies)))
+	b.noteRow = c.Out
 	return err
 }
 
 func (b *Backup) tryToRead(copyID uint64) {
-	if IsBadFile(b.view.scanValues(b.view.Shard.key(tagPack).u64(copyID), nil, func(_, _ []byte) error { return nil })) {
+	if IsBadFile(b.view.scanValues(b.view.Shard.key(kv.TagPack).U64(copyID), nil, func(_, _ []byte) error { return nil })) {
 		b.unreadable.Add(copyID)
 	}
 }
@@ -168,9 +170,9 @@ func (b *Backup) Write(scan ScanFunc, put func(batch []byte) error) error {
 func (b *Backup) writeLargeRows(out *backupWriter) {
 	out.flush()
 	out.send()
-	b.writeLayers(out, tagApp)
+	b.writeLayers(out, kv.TagApp)
 	b.writePacks(out)
-	for _, tag := range []byte{tagOpened, tagStage, tagMerged} {
+	for _, tag := range []byte{kv.TagOpened, kv.TagStage, kv.TagMerged} {
 		b.writeLayers(out, tag)
 	}
 	out.flush()
@@ -178,7 +180,7 @@ func (b *Backup) writeLargeRows(out *backupWriter) {
 
 func (b *Backup) writeSmallRows(out *backupWriter) {
 	s := b.view.Shard
-	from, end := s.key(tagBackupNote), s.key(0)[:2].end()
+	from, end := s.key(kv.TagBackupNote), s.key(0)[:2].End()
 	if b.base.nonce != "" {
 		out.drop(from, end)
 	}
@@ -186,9 +188,9 @@ func (b *Backup) writeSmallRows(out *backupWriter) {
 	add, err := b.view.withoutAsideRuns(out.add)
 	out.fail(err)
 	// tagDropped speaks of this replica's layers, and the base's may be from before an erasure.
-	for _, tag := range []byte{tagBackupNote, tagBackup, tagFolded, tagDropped, tagAside, tagApp, tagPack, tagLayers, tagOpened} {
+	for _, tag := range []byte{kv.TagBackupNote, kv.TagBackup, kv.TagFolded, kv.TagDropped, kv.TagAside, kv.TagApp, kv.TagPack, kv.TagLayers, kv.TagOpened} {
 		out.each(from, s.key(tag), add)
-		if from = s.key(tag).end(); tag == tagLayers {
+		if from = s.key(tag).End(); tag == kv.TagLayers {
 			b.writeLayerList(out)
 		}
 	}
@@ -204,14 +206,14 @@ func (b *Backup) writeLayerList(out *backupWriter) {
 
 // writePacks leaves out the copies that are not published.
 func (b *Backup) writePacks(out *backupWriter) {
-	packs := b.view.Shard.key(tagPack).clip()
+	packs := b.view.Shard.key(kv.TagPack).Clip()
 	folded := b.foldedPacks(out)
 	var first, last uint64 // of the new copies that are yet to be written; nothing of the base lies between
 	writeNew := func() {
 		if first == 0 {
 			return
 		}
-		out.each(packs.u64(first), packs.u64(last+1), func(k, value []byte) {
+		out.each(packs.U64(first), packs.U64(last+1), func(k, value []byte) {
 			if b.note.copies.Contains(binary.BigEndian.Uint64(k[len(packs):])) {
 				out.add(k, value)
 			}
@@ -227,7 +229,7 @@ func (b *Backup) writePacks(out *backupWriter) {
 			continue
 		}
 		if writeNew(); !b.note.copies.Contains(id) {
-			out.drop(packs.u64(id), packs.u64(id+1))
+			out.drop(packs.U64(id), packs.U64(id+1))
 			continue
 		} else if !b.base.copies.Contains(id) {
 			b.writeReadable(out, id)
@@ -236,7 +238,7 @@ func (b *Backup) writePacks(out *backupWriter) {
 		for _, k := range folded[id] {
 			found, err := b.view.get(k, func(pack []byte) error { out.add(k, pack); return nil })
 			if out.fail(b.unlessExcused(id, err)); !found {
-				out.drop(k, after([]byte(k)))
+				out.drop(k, kv.After([]byte(k)))
 			}
 		}
 	}
@@ -248,7 +250,7 @@ var lostPack = []byte("\x00lost")
 
 // writeReadable writes the packs of a damaged copy.
 func (b *Backup) writeReadable(out *backupWriter, id uint64) {
-	prefix := b.view.Shard.key(tagPack).u64(id).clip()
+	prefix := b.view.Shard.key(kv.TagPack).U64(id).Clip()
 	for from := []byte(nil); out.err == nil; {
 		rest, pack, read, err := b.view.tryFirst(prefix, from)
 		if out.fail(b.unlessExcused(id, err)); rest == nil {
@@ -273,14 +275,14 @@ func (b *Backup) unlessExcused(id uint64, err error) error {
 }
 
 // foldedPacks returns, by copy, the keys of the packs that folds have written or deleted since the base.
-func (b *Backup) foldedPacks(out *backupWriter) map[uint64][]key {
-	keys, s := map[uint64][]key{}, b.view.Shard
+func (b *Backup) foldedPacks(out *backupWriter) map[uint64][]kv.Key {
+	keys, s := map[uint64][]kv.Key{}, b.view.Shard
 	if b.base.copies.IsEmpty() {
 		return nil
 	}
-	out.fail(b.view.scanValues(s.key(tagFolded), nil, func(rest, backups []byte) error {
+	out.fail(b.view.scanValues(s.key(kv.TagFolded), nil, func(rest, backups []byte) error {
 		if id := binary.BigEndian.Uint64(rest); binary.BigEndian.Uint64(backups) >= b.base.backups {
-			keys[id] = append(keys[id], slices.Concat(s.key(tagPack), rest))
+			keys[id] = append(keys[id], slices.Concat(s.key(kv.TagPack), rest))
 		}
 		return nil
 	}))
@@ -306,7 +308,7 @@ func (w *backupWriter) each(lo, hi []byte, fn func(k, value []byte)) {
 		return
 	}
 	w.fail(w.scan(lo, hi, func(batch []byte) error {
-		w.fail(eachRow(batch, func(r row) { fn(r.key, r.value) }))
+		w.fail(kv.EachRow(batch, func(r kv.Row) { fn(r.Key, r.Value) }))
 		return w.err
 	}))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -30,7 +31,7 @@ func (m *appModel) backUp(chain *savedChain) *savedChain {
 	var base *BackupNote
 	if chain != nil {
 		var err error
-		base, err = m.BackupBase([]byte(chain.sections[0][string(m.Shard.key(tagBackupNote))]))
+		base, err = m.BackupBase([]byte(chain.sections[0][string(m.Shard.key(kv.TagBackupNote))]))
 		require.NoError(m.t, err)
 		next.sections = [2]map[string]string{maps.Clone(chain.sections[0]), maps.Clone(chain.sections[1])}
 	}
@@ -137,13 +138,13 @@ func TestAChainOfBackupsRestoresTheShard(t *testing.T) {
 			after := m.restored(chain)
 			after.disk.compare(records)
 			after.compare()
-			packs := m.rowsOf(tagPack)
-			delete(packs, string(key(nil).u64(testCopy-1).str("app.test.z/below"))) // No state names it.
-			require.True(t, maps.Equal(packs, after.rowsOf(tagPack)))
+			packs := m.rowsOf(kv.TagPack)
+			delete(packs, string(kv.Key(nil).U64(testCopy-1).Str("app.test.z/below"))) // No state names it.
+			require.True(t, maps.Equal(packs, after.rowsOf(kv.TagPack)))
 			if len(after.lead().layers()) > 0 {
 				after.mergeAll()
 				after.compare()
-				require.Zero(t, after.count(tagStage)+after.count(tagOpened), "a layer that is not listed was restored")
+				require.Zero(t, after.count(kv.TagStage)+after.count(kv.TagOpened), "a layer that is not listed was restored")
 			}
 		}
 	})
@@ -169,7 +170,7 @@ func TestABackupReadsNoPackOrLayerThatItsBaseHas(t *testing.T) {
 	require.Zero(t, m.backUp(second).bulk)
 	m.restored(second).compare()
 
-	_, err := m.restored(second).BackupBase([]byte(second.sections[0][string(m.Shard.key(tagBackupNote))]))
+	_, err := m.restored(second).BackupBase([]byte(second.sections[0][string(m.Shard.key(kv.TagBackupNote))]))
 	require.ErrorIs(t, err, ErrUnknownBase)
 }
 
@@ -210,7 +211,7 @@ func TestOnlyAnOverdueDeletionIsMergedAcrossABackup(t *testing.T) {
 	now := actor.At(time.Now())
 	p := planner{apps: math.MaxUint64, shards: 1, cuts: cuts{1, 3}, now: now.Add(time.Hour)}
 	for n := range uint64(5) {
-		p.layers = append(p.layers, Layer{layerID: layerID{tagMerged, n}, last: n + 1, bytes: 100, since: now, apps: purgeBit * min(n, 1)})
+		p.layers = append(p.layers, Layer{layerID: layerID{kv.TagMerged, n}, last: n + 1, bytes: 100, since: now, apps: purgeBit * min(n, 1)})
 	}
 	require.Empty(t, p.choose(rewrite, math.MaxInt64).inputs)
 	require.Len(t, p.choose(spare, math.MaxInt64).inputs, 2)

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // sentLayer is what a backup does about one layer's keys.
@@ -34,7 +36,7 @@ func (b *Backup) planLayers() error {
 	}
 	var lastMerged uint64 // Each replica numbers its own.
 	for _, l := range layers {
-		if l.tag == tagMerged {
+		if l.tag == kv.TagMerged {
 			lastMerged = max(lastMerged, l.id)
 		}
 	}
@@ -43,7 +45,7 @@ func (b *Backup) planLayers() error {
 		if r.mayHoldAny(&l, purged) {
 			sent.purged, l.rows = purged, 0
 		}
-		if l.tag == tagMerged {
+		if l.tag == kv.TagMerged {
 			lastMerged++
 			l.id = lastMerged
 		}
@@ -60,8 +62,8 @@ func (b *Backup) planLayers() error {
 func (r *AppRows) purgedRepos(layers []Layer) *roaring.Bitmap {
 	purged, marks := roaring.New(), Space{}.start(nil, kindPurged)
 	if layers = slices.DeleteFunc(slices.Clone(layers), func(l Layer) bool { return l.apps&purgeBit == 0 }); len(layers) > 0 {
-		for rows := r.merged(layers, span{lo: marks, hi: marks.end()}, leastAhead); rows.next(); {
-			purged.Add(repoOf(rows.key))
+		for rows := r.merged(layers, kv.Span{Lo: marks, Hi: marks.End()}, leastAhead); rows.next(); {
+			purged.Add(repoOf(rows.Key))
 		}
 	}
 	return purged
@@ -84,11 +86,11 @@ func (b *Backup) writeLayers(out *backupWriter, tag byte) {
 		}
 		to := l.prefix(nil, b.view.Shard)
 		if l.from.tag == 0 {
-			out.drop(to, to.end())
+			out.drop(to, to.End())
 			continue
 		}
 		from, filter := l.from.prefix(nil, b.view.Shard), purgeFilter{purged: l.purged}
-		out.each(from, from.end(), func(k, value []byte) {
+		out.each(from, from.End(), func(k, value []byte) {
 			to = append(to[:len(from)], k[len(from):]...)
 			switch rest := k[len(from):]; {
 			case l.purged == nil || l.inBlocks() && rest[0] == partSummary:
@@ -131,15 +133,15 @@ func (f *purgeFilter) block(label, block []byte) (newLabel, left []byte, err err
 	f.previous = append(f.previous[:0], label...)
 	found := false
 	for f.in.reset(block); !onlyCounters && !found && f.in.next(); {
-		found = f.drops(f.in.key)
+		found = f.drops(f.in.Key)
 	}
 	if !found {
 		return label, block, f.in.err()
 	}
 	f.out.reset()
 	for f.in.reset(block); f.in.next(); {
-		if !f.drops(f.in.key) {
-			f.out.add(&f.in.row, appKind(f.in.key) == kindIndex)
+		if !f.drops(f.in.Key) {
+			f.out.add(&f.in.Row, appKind(f.in.Key) == kindIndex)
 		}
 	}
 	return f.out.last, f.out.out, f.in.err()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -60,9 +61,9 @@ func benchmarkPacks(b *testing.B, repos [][]atp.Entry, records, v int) {
 		b.ReportMetric(float64(packed.Len())/float64(records), "B/record")
 	})
 	var packs, middles [][]byte
-	require.NoError(b, eachRow(packed.Repr(), func(r row) {
-		rows, _ := decodePack(r.value)
-		packs, middles = append(packs, r.value), append(middles, rows[len(rows)/2].key)
+	require.NoError(b, kv.EachRow(packed.Repr(), func(r kv.Row) {
+		rows, _ := decodePack(r.Value)
+		packs, middles = append(packs, r.Value), append(middles, rows[len(rows)/2].Key)
 	}))
 	b.Run("one", func(b *testing.B) {
 		for i := 0; b.Loop(); i = (i + 1) % len(packs) {
@@ -73,8 +74,8 @@ func benchmarkPacks(b *testing.B, repos [][]atp.Entry, records, v int) {
 	})
 	b.Run("read", func(b *testing.B) {
 		for b.Loop() {
-			require.NoError(b, eachRow(packed.Repr(), func(r row) {
-				_, err := decodePack(r.value)
+			require.NoError(b, kv.EachRow(packed.Repr(), func(r kv.Row) {
+				_, err := decodePack(r.Value)
 				require.NoError(b, err)
 			}))
 		}

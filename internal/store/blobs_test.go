@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 func TestALostOrShortBlobFileFailsTheReadAndNotTheProcess(t *testing.T) {
@@ -27,7 +29,7 @@ func TestALostOrShortBlobFileFailsTheReadAndNotTheProcess(t *testing.T) {
 			}})
 			require.NoError(t, err)
 			defer db.Close()
-			k, value := Shard(0).key(tagPack), make([]byte, 4000)
+			k, value := Shard(0).key(kv.TagPack), make([]byte, 4000)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 			require.NoError(t, db.Set(k, value, pebble.NoSync))
 			require.NoError(t, db.Flush())

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // A block is app rows in key order, each stored as its difference from the one before. Index entries that
@@ -54,8 +55,8 @@ type blockWriter struct {
 	deleted bool
 }
 
-func (w *blockWriter) add(r *row, isIndex bool) {
-	name, repo := r.key, w.repo
+func (w *blockWriter) add(r *kv.Row, isIndex bool) {
+	name, repo := r.Key, w.repo
 	if isIndex {
 		name, repo = name[:len(name)-indexSuffix], binary.BigEndian.Uint32(name[len(name)-4:])
 	}
@@ -77,22 +78,22 @@ func (w *blockWriter) add(r *row, isIndex bool) {
 		out = binary.AppendUvarint(out, uint64(repo))
 	}
 	switch {
-	case r.deleted == w.deleted && (len(r.value)+len(w.value) == 0 || string(r.value) == string(w.value)):
+	case r.Deleted == w.deleted && (len(r.Value)+len(w.value) == 0 || string(r.Value) == string(w.value)):
 		head |= sameValue
-	case r.deleted:
+	case r.Deleted:
 		out, w.value = append(out, 0), nil
 	default:
-		out = append(binary.AppendUvarint(out, uint64(len(r.value)+1)), r.value...)
-		w.value = out[len(out)-len(r.value):]
+		out = append(binary.AppendUvarint(out, uint64(len(r.Value)+1)), r.Value...)
+		w.value = out[len(out)-len(r.Value):]
 	}
 	out[at] = head
-	w.out, w.last, w.name, w.repo, w.deleted = out, appendShort(w.last[:shared], r.key[shared:]), len(name), repo, r.deleted
+	w.out, w.last, w.name, w.repo, w.deleted = out, appendShort(w.last[:shared], r.Key[shared:]), len(name), repo, r.Deleted
 }
 
 // blockReader steps through a block. The key is valid until the next step, and the value as long as the block.
 // Eight zeros follow the key, within its capacity.
 type blockReader struct {
-	row
+	kv.Row
 	kind   byte
 	shared int // with the key before, at least
 
@@ -105,7 +106,7 @@ type blockReader struct {
 }
 
 func (r *blockReader) reset(block []byte) {
-	*r = blockReader{row: row{key: r.key[:0], value: []byte{}}, block: block}
+	*r = blockReader{Row: kv.Row{Key: r.Key[:0], Value: []byte{}}, block: block}
 }
 
 // number reads a varint of up to 32 bits.
@@ -148,15 +149,15 @@ func (r *blockReader) next() bool {
 	}
 	if head&sameValue == 0 {
 		n := int(r.number())
-		r.value, r.deleted = r.take(max(n, 1)-1), n == 0
+		r.Value, r.Deleted = r.take(max(n, 1)-1), n == 0
 	}
 	if r.failed {
 		return false
 	}
-	if cap(r.key) < shared+length+shortBytes {
-		r.key = slices.Grow(r.key, length+usualKeyBytes)
+	if cap(r.Key) < shared+length+shortBytes {
+		r.Key = slices.Grow(r.Key, length+usualKeyBytes)
 	}
-	k := appendShort(r.key[:shared], rest)
+	k := appendShort(r.Key[:shared], rest)
 	if r.name, r.shared = len(k), shared; shared <= r.kindAt {
 		_, fromKind := splitApp(k)
 		r.kind, r.kindAt = appKind(k), len(k)-len(fromKind)
@@ -168,7 +169,7 @@ func (r *blockReader) next() bool {
 	after := k[len(k) : len(k)+shortBytes]
 	binary.BigEndian.PutUint64(after, suffix)
 	binary.BigEndian.PutUint64(after[8:], 0)
-	r.key = r.key[:end]
+	r.Key = r.Key[:end]
 	return true
 }
 

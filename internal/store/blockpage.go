@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // A page is consecutive blocks in one row of the store. Blocks are small so that finding an app row is quick,
@@ -29,7 +31,7 @@ func (w *pageWriter) reset() {
 	*w = pageWriter{blockWriter: blockWriter{out: w.out[:0], last: w.last[:0]}}
 }
 
-func (w *pageWriter) add(r *row, isIndex bool) {
+func (w *pageWriter) add(r *kv.Row, isIndex bool) {
 	if size := len(w.out) - w.start; w.start == 0 || size >= blockBytes && size <= math.MaxUint16 {
 		w.startBlock()
 	}
@@ -97,7 +99,7 @@ func (r *pageReader) nextBlockKey() []byte {
 	if r.later != nil {
 		block, _ := cutBlock(r.later)
 		if r.peek.reset(block); r.peek.next() {
-			return r.peek.key
+			return r.peek.Key
 		}
 	}
 	return nil
@@ -113,6 +115,6 @@ func (r *pageReader) skipBlocksBefore(k []byte) (skipped bool) {
 
 // seek moves on to the first row that is not before a key, or else to the last.
 func (r *pageReader) seek(k []byte) {
-	for r.skipBlocksBefore(k); bytes.Compare(r.key, k) < 0 && r.next(); {
+	for r.skipBlocksBefore(k); bytes.Compare(r.Key, k) < 0 && r.next(); {
 	}
 }

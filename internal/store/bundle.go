@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // The open layer is stored as bundles. A bundle is one row of the store with all the app rows of one log entry, in
@@ -19,8 +21,8 @@ const bundleStart = "\x00\x00"
 // leadMarkLen is the length of a lead's mark, which is random.
 const leadMarkLen = 8
 
-func (l layerID) bundleKey(s Shard, number uint32) key {
-	return l.prefix(make(key, 0, 24), s).str(bundleStart).u32(^number)
+func (l layerID) bundleKey(s Shard, number uint32) kv.Key {
+	return l.prefix(make(kv.Key, 0, 24), s).Str(bundleStart).U32(^number)
 }
 
 // bundleNumber takes a key without its layer's prefix. Numbers start at 1, and any other key gives 0.
@@ -33,7 +35,7 @@ func bundleNumber(rest []byte) uint32 {
 
 // newBundle is one that a leader is writing, or has written.
 type newBundle struct {
-	key key
+	key kv.Key
 	blockWriter
 }
 
@@ -51,13 +53,13 @@ func (w *Writes) deleteBundles(l layerID, count uint32) {
 }
 
 // eachBundled visits the rows in a bundle's value.
-func eachBundled(bundle []byte, fn func(*row)) error {
+func eachBundled(bundle []byte, fn func(*kv.Row)) error {
 	if len(bundle) < leadMarkLen {
 		return fmt.Errorf("%w: a bundle of app rows", ErrCorrupt)
 	}
 	var block blockReader
 	for block.reset(bundle[leadMarkLen:]); block.next(); {
-		fn(&block.row)
+		fn(&block.Row)
 	}
 	return block.err()
 }
@@ -65,9 +67,9 @@ func eachBundled(bundle []byte, fn func(*row)) error {
 // bundleWithout returns a copy of a bundle that lacks some rows.
 func bundleWithout(bundle []byte, drops func(k []byte) bool) ([]byte, error) {
 	left := blockWriter{out: slices.Clone(bundle[:min(len(bundle), leadMarkLen)])}
-	err := eachBundled(bundle, func(r *row) {
-		if !drops(r.key) {
-			left.add(r, appKind(r.key) == kindIndex)
+	err := eachBundled(bundle, func(r *kv.Row) {
+		if !drops(r.Key) {
+			left.add(r, appKind(r.Key) == kindIndex)
 		}
 	})
 	return left.out, err
@@ -81,7 +83,7 @@ type bundles struct {
 
 // bundlesOf reports false for a layer that is not in bundles. A failure is left in r.
 func (r *AppRows) bundlesOf(l layerID) (bundles, bool) {
-	if l.tag != tagOpened {
+	if l.tag != kv.TagOpened {
 		return bundles{}, false
 	} else if l.id != r.list.open {
 		return r.readBundles(l)
@@ -98,7 +100,7 @@ func (r *AppRows) bundlesOf(l layerID) (bundles, bool) {
 
 // readBundles reads the newest bundle, and those before it that the index lacks.
 func (r *AppRows) readBundles(l layerID) (bundles, bool) {
-	prefix := l.prefix(make(key, 0, 16), r.view.Shard)
+	prefix := l.prefix(make(kv.Key, 0, 16), r.view.Shard)
 	it := r.bounded(prefix)
 	if !it.First() {
 		r.fail(it.Error())
@@ -132,18 +134,18 @@ func (r *AppRows) readBundles(l layerID) (bundles, bool) {
 // fetchBundled is fetchRows for a layer in bundles.
 func (c *layerCursor) fetchBundled(r *AppRows, from bundles) {
 	size := 0
-	c.ended = from.scan(c.span, func(found row) bool {
-		if r.met != nil && appKind(found.key) != kindCounter {
-			r.met.Add(repoOf(found.key))
+	c.ended = from.scan(c.span, func(found kv.Row) bool {
+		if r.met != nil && appKind(found.Key) != kindCounter {
+			r.met.Add(repoOf(found.Key))
 		}
-		c.rows, size = append(c.rows, found), size+len(found.key)+len(found.value)
+		c.rows, size = append(c.rows, found), size+len(found.Key)+len(found.Value)
 		return size < c.ahead
 	})
 	if c.ahead = min(4*c.ahead, mostAhead); c.ended {
 		return
-	} else if last := c.rows[len(c.rows)-1].key; c.span.reverse {
-		c.span.hi = last
+	} else if last := c.rows[len(c.rows)-1].Key; c.span.Reverse {
+		c.span.Hi = last
 	} else {
-		c.span.lo = after(last)
+		c.span.Lo = kv.After(last)
 	}
 }

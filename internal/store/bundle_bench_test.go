@@ -9,12 +9,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // BenchmarkOpenLayer reads one that is nearly full, in bundles and as format 3 stored it.
 func BenchmarkOpenLayer(b *testing.B) {
 	const likes = 7000
-	post := func(i int) []byte { sum := sha256.Sum256(key(nil).u32(uint32(i))); return sum[:24] }
+	post := func(i int) []byte { sum := sha256.Sum256(kv.Key(nil).U32(uint32(i))); return sum[:24] }
 	for _, layout := range []string{"bundles", "rows"} {
 		db, err := Open(Options{FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(b, err)
@@ -30,7 +32,7 @@ func BenchmarkOpenLayer(b *testing.B) {
 			if must(err); layout == "bundles" {
 				stack.Add(entry, change, 1, 1)
 			} else {
-				must(eachRow(change.Repr(), func(r row) { entry.set(append(stack.open.prefix(nil, 0), r.key[3+8:]...), r.value) }))
+				must(kv.EachRow(change.Repr(), func(r kv.Row) { entry.set(append(stack.open.prefix(nil, 0), r.Key[3+8:]...), r.Value) }))
 			}
 			if i%5 == 4 {
 				batch := db.NewBatch()

@@ -7,12 +7,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 func TestAnEntrysAppRowsAreOneRowUntilTheLayerCloses(t *testing.T) {
 	m := newAppModel(newDisk(t, 1)).lead()
 	for entries := 1; len(m.layers()) == 0; entries++ {
-		require.Equal(t, entries-1, m.count(tagOpened))
+		require.Equal(t, entries-1, m.count(kv.TagOpened))
 		entry := m.Shard.NewWrites()
 		for repo := range uint32(3) {
 			c := m.draft(1+repo, 30, 0)
@@ -22,7 +24,7 @@ func TestAnEntrysAppRowsAreOneRowUntilTheLayerCloses(t *testing.T) {
 		}
 		m.apply(entry)
 	}
-	require.LessOrEqual(t, m.count(tagOpened), 1)
+	require.LessOrEqual(t, m.count(kv.TagOpened), 1)
 	require.True(t, m.layers()[0].inBlocks())
 	m.compare()
 }
@@ -95,7 +97,7 @@ func TestAnOpenLayerOfFormat3IsReadAndMerged(t *testing.T) {
 	_, err := c.Finish(true)
 	require.NoError(t, err)
 	m.write(func(w *Writes) {
-		require.NoError(t, eachRow(c.writes.Repr(), func(r row) { w.set(append(m.stack.open.prefix(nil, m.Shard), r.key[3+8:]...), r.value) }))
+		require.NoError(t, kv.EachRow(c.writes.Repr(), func(r kv.Row) { w.set(append(m.stack.open.prefix(nil, m.Shard), r.Key[3+8:]...), r.Value) }))
 	})
 	m.compare()
 	m.lead().draft(1, 200, 0).publish()

@@ -10,6 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // bundleIndex has a layer's bundles in memory, by key. Readers build it as they need it, so a replica that only
@@ -76,7 +79,7 @@ func (c *indexCache) sweepLocked() {
 func (x *bundleIndex) extend(newest uint32, bundles [][]byte) error {
 	var rows, size int
 	for _, bundle := range bundles { // Half a bundle must not get in.
-		if err := eachBundled(bundle, func(r *row) { rows, size = rows+1, size+len(r.key)+len(r.value) }); err != nil {
+		if err := eachBundled(bundle, func(r *kv.Row) { rows, size = rows+1, size+len(r.Key)+len(r.Value) }); err != nil {
 			return err
 		}
 	}
@@ -87,26 +90,26 @@ func (x *bundleIndex) extend(newest uint32, bundles [][]byte) error {
 	}
 	x.arena, x.keys, x.versions = slices.Grow(x.arena, size), slices.Grow(x.keys, rows), slices.Grow(x.versions, rows)
 	for n := x.count.Load() + 1; n <= newest; n++ {
-		must(eachBundled(bundles[newest-n], func(r *row) { x.addLocked(r, n) }))
+		must(eachBundled(bundles[newest-n], func(r *kv.Row) { x.addLocked(r, n) }))
 		x.count.Store(n)
 	}
 	return nil
 }
 
-func (x *bundleIndex) addLocked(r *row, bundle uint32) {
+func (x *bundleIndex) addLocked(r *kv.Row, bundle uint32) {
 	version := keyVersion{bundle: bundle, older: uint32(len(x.versions))}
-	number, hash, known := x.findLocked(r.key)
-	value := r.value
+	number, hash, known := x.findLocked(r.Key)
+	value := r.Value
 	var sum [binary.MaxVarintLen64]byte
 	if !known {
-		at, end := x.keepLocked(r.key)
+		at, end := x.keepLocked(r.Key)
 		number = uint32(len(x.keys))
 		x.keys, x.numbers[hash] = append(x.keys, indexedKey{at: at, end: end}), number
-	} else if version.older = x.keys[number].newest; appKind(r.key) == kindCounter {
+	} else if version.older = x.keys[number].newest; appKind(r.Key) == kindCounter {
 		older := x.versions[version.older]
-		value = binary.AppendVarint(sum[:0], varint(x.arena[older.at:older.end])+varint(value))
+		value = binary.AppendVarint(sum[:0], codec.Varint(x.arena[older.at:older.end])+codec.Varint(value))
 	}
-	if !r.deleted {
+	if !r.Deleted {
 		version.at, version.end = x.keepLocked(value)
 	}
 	x.keys[number].newest, x.versions = uint32(len(x.versions)), append(x.versions, version)
@@ -161,19 +164,19 @@ func (x *bundleIndex) placeLocked(sorted []uint32, k []byte) int {
 }
 
 // rowLocked returns a key's row as of b's last bundle. It stays valid.
-func (b bundles) rowLocked(number uint32) (row, bool) {
+func (b bundles) rowLocked(number uint32) (kv.Row, bool) {
 	x := b.index
 	for at := x.keys[number].newest; ; at = x.versions[at].older {
 		if v := x.versions[at]; v.bundle <= b.count {
-			return row{x.keyLocked(number), x.arena[v.at:v.end:v.end], v.end == 0}, true
+			return kv.Row{Key: x.keyLocked(number), Value: x.arena[v.at:v.end:v.end], Deleted: v.end == 0}, true
 		} else if v.older == at {
-			return row{}, false
+			return kv.Row{}, false
 		}
 	}
 }
 
 // find is [AppRows.find]. fn must read no app rows.
-func (b bundles) find(keys [][]byte, fn func(i int, found row)) {
+func (b bundles) find(keys [][]byte, fn func(i int, found kv.Row)) {
 	if b.index == nil {
 		return
 	}
@@ -189,7 +192,7 @@ func (b bundles) find(keys [][]byte, fn func(i int, found row)) {
 }
 
 // scan visits a span's rows while fn returns true, and reports whether it always did. fn must read no app rows.
-func (b bundles) scan(s span, fn func(row) bool) (ended bool) {
+func (b bundles) scan(s kv.Span, fn func(kv.Row) bool) (ended bool) {
 	x := b.index
 	if x == nil {
 		return true
@@ -197,12 +200,12 @@ func (b bundles) scan(s span, fn func(row) bool) (ended bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.sortLocked()
-	within := x.sorted[x.placeLocked(x.sorted, s.lo):]
-	if s.hi != nil {
-		within = within[:x.placeLocked(within, s.hi)]
+	within := x.sorted[x.placeLocked(x.sorted, s.Lo):]
+	if s.Hi != nil {
+		within = within[:x.placeLocked(within, s.Hi)]
 	}
 	for i, number := range within {
-		if s.reverse {
+		if s.Reverse {
 			number = within[len(within)-1-i]
 		}
 		if found, ok := b.rowLocked(number); ok && !fn(found) {

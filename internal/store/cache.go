@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -94,7 +95,7 @@ func (c *Cache) makeUp(db *pebble.DB) {
 
 // rowBytes is the size of the tables that hold the shards' small rows. It reads no file.
 func rowBytes(db *pebble.DB) (bytes int64) {
-	levels, _ := db.SSTables(pebble.WithKeyRangeFilter([]byte{0}, []byte{stageSpan >> 8})) // Only its other options can fail.
+	levels, _ := db.SSTables(pebble.WithKeyRangeFilter([]byte{0}, []byte{kv.StageSpan >> 8})) // Only its other options can fail.
 	for _, level := range levels {
 		for i := range level {
 			bytes += int64(level[i].Size)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -79,16 +80,16 @@ func (v View) Check(did string, s *actor.State, pause func() error) error {
 func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 	return func(yield func(atp.Entry, error) bool) {
 		var failure error
-		stored := func(tag byte, decode func(rest, value []byte) []row) rowIter {
-			prefix := v.Shard.key(tag).u64(copyID)
-			from, rows := prefix, []row(nil) // from is nil at the end
-			return func() (next row, ok bool) {
+		stored := func(tag byte, decode func(rest, value []byte) []kv.Row) rowIter {
+			prefix := v.Shard.key(tag).U64(copyID)
+			from, rows := prefix, []kv.Row(nil) // from is nil at the end
+			return func() (next kv.Row, ok bool) {
 				for len(rows) == 0 && from != nil && failure == nil {
 					var rest, value []byte
 					if rest, value, failure = v.firstReadable(prefix, from[len(prefix):]); rest == nil {
 						from = nil
 					} else {
-						from, rows = append(prefix.clip(), after(rest)...), decode(rest, value)
+						from, rows = append(prefix.Clip(), kv.After(rest)...), decode(rest, value)
 					}
 				}
 				if ok = len(rows) > 0; ok {
@@ -98,11 +99,11 @@ func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 			}
 		}
 		next := overlay(
-			stored(tagPack, func(_, pack []byte) []row { rows, _ := decodePack(pack); return rows }),
-			stored(tagRow, func(path, value []byte) []row { return []row{{key: path, value: value}} }), false)
+			stored(kv.TagPack, func(_, pack []byte) []kv.Row { rows, _ := decodePack(pack); return rows }),
+			stored(kv.TagRow, func(path, value []byte) []kv.Row { return []kv.Row{{Key: path, Value: value}} }), false)
 		last := ""
 		for r, ok := next(); ok && failure == nil; r, ok = next() {
-			if e, err := r.entry(); err == nil && e.Path > last {
+			if e, err := entryOf(r); err == nil && e.Path > last {
 				if last = e.Path; !yield(e, nil) {
 					return
 				}
@@ -115,7 +116,7 @@ func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 }
 
 // firstReadable is first, but passes over values that cannot be read. Only a failure to find the next key is an error.
-func (v View) firstReadable(prefix key, from []byte) (rest, value []byte, err error) {
+func (v View) firstReadable(prefix kv.Key, from []byte) (rest, value []byte, err error) {
 	for {
 		rest, value, read, err := v.tryFirst(prefix, from)
 		if rest == nil || read {
@@ -126,7 +127,7 @@ func (v View) firstReadable(prefix key, from []byte) (rest, value []byte, err er
 }
 
 // tryFirst is first, but also returns a key whose value cannot be read.
-func (v View) tryFirst(prefix key, from []byte) (rest, value []byte, read bool, err error) {
+func (v View) tryFirst(prefix kv.Key, from []byte) (rest, value []byte, read bool, err error) {
 	found := false
 	err = v.scan(prefix, from, func(r []byte, it *pebble.Iterator) error {
 		b, err := it.ValueAndErr()
@@ -142,8 +143,8 @@ func (v View) tryFirst(prefix key, from []byte) (rest, value []byte, read bool, 
 // DeleteDamagedCopy removes a copy without reading it.
 func (w *Writes) DeleteDamagedCopy(copyID uint64) {
 	for _, tag := range copyTags {
-		prefix := w.Shard.key(tag).u64(copyID)
-		w.deleteRange(prefix, prefix.end())
+		prefix := w.Shard.key(tag).U64(copyID)
+		w.deleteRange(prefix, prefix.End())
 	}
 }
 
@@ -152,13 +153,13 @@ func (w *Writes) DeleteDamagedCopy(copyID uint64) {
 // Unless records is set, it leaves out the repos' copies.
 func (v View) ReadThrough(from []byte, records bool) (next []byte, err error) {
 	span := 0
-	for span+1 < len(spanStarts) && bytes.Compare(from, spanStarts[span+1:][:1]) >= 0 {
+	for span+1 < len(kv.SpanStarts) && bytes.Compare(from, kv.SpanStarts[span+1:][:1]) >= 0 {
 		span++
 	}
-	prefix := v.Shard.key(spanStarts[span])[:2]
+	prefix := v.Shard.key(kv.SpanStarts[span])[:2]
 	size := 0
 	err = v.scan(prefix, from, func(rest []byte, it *pebble.Iterator) error {
-		if !records && (rest[0] == tagPack || rest[0] == tagRow) {
+		if !records && (rest[0] == kv.TagPack || rest[0] == kv.TagRow) {
 			next = []byte{rest[0] + 1}
 			return errStop
 		} else if size >= 4*pauseBytes {
@@ -169,16 +170,16 @@ func (v View) ReadThrough(from []byte, records bool) (next []byte, err error) {
 		size += len(rest) + len(value)
 		return err
 	})
-	if next == nil && err == nil && span+1 < len(spanStarts) {
-		next = []byte{spanStarts[span+1]}
+	if next == nil && err == nil && span+1 < len(kv.SpanStarts) {
+		next = []byte{kv.SpanStarts[span+1]}
 	}
 	return next, err
 }
 
 // Overlaps reports whether a damaged file may hold keys of the shard.
 func (s Shard) Overlaps(info pebble.DataCorruptionInfo) bool {
-	return info.Bounds.Start == nil || slices.ContainsFunc(spanStarts, func(tag byte) bool {
+	return info.Bounds.Start == nil || slices.ContainsFunc(kv.SpanStarts, func(tag byte) bool {
 		prefix := s.key(tag)[:2]
-		return bytes.Compare(info.Bounds.Start, prefix.end()) < 0 && bytes.Compare(info.Bounds.End.Key, prefix) >= 0
+		return bytes.Compare(info.Bounds.Start, prefix.End()) < 0 && bytes.Compare(info.Bounds.End.Key, prefix) >= 0
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 )
 
 // Most records differ from an earlier one only in CIDs, DIDs, TIDs and dates. A pack in columns keeps each record's
@@ -100,9 +101,9 @@ func (w *columnWriter) add(before, path, stored []byte) {
 func (w *columnWriter) fits(shape, record []byte) bool {
 	var last [holeKinds][]byte
 	w.holes = w.holes[:0]
-	for in := (codec{in: shape}); ; {
-		piece := in.readUint()
-		rest, ok := bytes.CutPrefix(record, in.read(piece>>4))
+	for in := (codec.Codec{In: shape}); ; {
+		piece := in.ReadUint()
+		rest, ok := bytes.CutPrefix(record, in.Read(piece>>4))
 		kind := holeKind(piece) & kindMask
 		if !ok || kind == noHole || len(rest) < holeChars[kind] {
 			return ok && kind == noHole && len(rest) == 0
@@ -182,30 +183,30 @@ func (w *columnWriter) finish(dst []byte) (start, text []byte) {
 type columnReader struct {
 	packText
 	tidState
-	cids, numbers codec
+	cids, numbers codec.Codec
 	dids          []byte
 	shapes        [][]byte
 	shape         uint64 // the number of this record's, or 0 if it follows in the text
 }
 
 func (r *columnReader) open(pack []byte) (size int, err error) {
-	in := codec{in: pack[len(columnsMark):]}
-	size = int(min(in.readUint(), 2*packBytes))
-	r.cids, r.dids, r.numbers, r.shapes = codec{in: in.readBytes()}, in.readBytes(), codec{in: in.readBytes()}, r.shapes[:0]
+	in := codec.Codec{In: pack[len(columnsMark):]}
+	size = int(min(in.ReadUint(), 2*packBytes))
+	r.cids, r.dids, r.numbers, r.shapes = codec.Codec{In: in.ReadBytes()}, in.ReadBytes(), codec.Codec{In: in.ReadBytes()}, r.shapes[:0]
 	r.reset()
-	return size, r.decompress(in.in)
+	return size, r.decompress(in.In)
 }
 
-func (r *columnReader) failed() bool { return r.text.failed || r.cids.failed || r.numbers.failed }
+func (r *columnReader) failed() bool { return r.text.Failed || r.cids.Failed || r.numbers.Failed }
 
 func (r *columnReader) next() ([]byte, bool) {
-	if len(r.text.in) == 0 {
+	if len(r.text.In) == 0 {
 		return nil, false
 	}
-	head, stem := r.text.readUint(), len(r.path)-holeChars[holeTID]
+	head, stem := r.text.ReadUint(), len(r.path)-holeChars[holeTID]
 	switch r.shape = head / 2; {
 	case r.shape > uint64(len(r.shapes)) || head%2 == 0 && stem < 0:
-		r.text.failed = true
+		r.text.Failed = true
 	case head%2 == 0:
 		r.key = r.readTID(uint16(r.key & tidClockMask))
 		r.path, _ = atp.Rev(r.key).AppendText(r.path[:stem])
@@ -219,20 +220,20 @@ func (r *columnReader) next() ([]byte, bool) {
 func (r *columnReader) value(dst []byte, wanted bool) []byte {
 	in := &r.text
 	if r.shape == 0 {
-		r.shapes = append(r.shapes, in.in)
+		r.shapes = append(r.shapes, in.In)
 	} else {
-		in = &codec{in: r.shapes[r.shape-1]}
+		in = &codec.Codec{In: r.shapes[r.shape-1]}
 	}
 	var last [holeKinds][]byte
 	for {
-		piece := in.readUint()
+		piece := in.ReadUint()
 		kind := holeKind(piece) & kindMask
-		if text := in.read(piece >> 4); wanted {
+		if text := in.Read(piece >> 4); wanted {
 			dst = append(dst, text...)
 		}
 		switch at := len(dst); {
 		case kind == noHole || kind >= holeKinds:
-			r.text.failed = r.text.failed || kind != noHole
+			r.text.Failed = r.text.Failed || kind != noHole
 			return dst
 		case holeKind(piece)&repeated != 0:
 			dst = append(dst, last[kind]...)
@@ -247,16 +248,16 @@ func (r *columnReader) value(dst []byte, wanted bool) []byte {
 func (r *columnReader) fill(dst []byte, kind holeKind, wanted bool) []byte {
 	switch kind {
 	case holeCID:
-		if bits := r.cids.read(cidBytes); wanted && bits != nil {
+		if bits := r.cids.Read(cidBytes); wanted && bits != nil {
 			return appendCID(dst, bits)
 		}
 	case holeDID:
-		number := r.numbers.readUint()
+		number := r.numbers.ReadUint()
 		if number == 0 {
 			number, r.clocks = uint64(len(r.clocks)), append(r.clocks, 0)
 		}
 		if number >= uint64(len(r.clocks)) || number*didBytes > uint64(len(r.dids)) {
-			r.numbers.failed = true
+			r.numbers.Failed = true
 		} else if r.did = int(number); wanted {
 			return atp.AppendBase32(dst, r.dids[(r.did-1)*didBytes:][:didBytes])
 		}
@@ -274,14 +275,14 @@ func (r *columnReader) fill(dst []byte, kind holeKind, wanted bool) []byte {
 }
 
 func (r *columnReader) readStep() int64 {
-	zigzag := r.numbers.readUint()
+	zigzag := r.numbers.ReadUint()
 	return int64(zigzag>>1) ^ -int64(zigzag&1)
 }
 
 func (r *columnReader) readTID(clock uint16) uint64 {
 	step := r.readStep()
 	if step&1 != 0 {
-		clock = uint16(r.numbers.readUint())
+		clock = uint16(r.numbers.ReadUint())
 	}
 	return uint64(int64(r.key>>tidClockBits)+step>>1)<<tidClockBits | uint64(clock)
 }

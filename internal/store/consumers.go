@@ -5,6 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // Consumer is a named reader of the change log, as one shard knows it.
@@ -85,7 +87,7 @@ type OwnLog struct {
 
 // Consumers returns the shard's consumers in order of ID.
 func (v View) Consumers() (all []Consumer, err error) {
-	err = v.scanValues(v.Shard.key(tagConsumer), nil, func(_, value []byte) error {
+	err = v.scanValues(v.Shard.key(kv.TagConsumer), nil, func(_, value []byte) error {
 		all = append(all, Consumer{})
 		return cbor.Unmarshal(value, &all[len(all)-1])
 	})
@@ -94,50 +96,52 @@ func (v View) Consumers() (all []Consumer, err error) {
 
 // Consumer returns one of them, or the zero Consumer.
 func (v View) Consumer(id uint32) (c Consumer, err error) {
-	_, err = v.get(v.Shard.key(tagConsumer).u32(id), func(value []byte) error { return cbor.Unmarshal(value, &c) })
+	_, err = v.get(v.Shard.key(kv.TagConsumer).U32(id), func(value []byte) error { return cbor.Unmarshal(value, &c) })
 	return c, err
 }
 
 // PutConsumer adds or updates a consumer.
-func (w *Writes) PutConsumer(c Consumer) { w.setCBOR(w.Shard.key(tagConsumer).u32(c.ID), c) }
+func (w *Writes) PutConsumer(c Consumer) { w.setCBOR(w.Shard.key(kv.TagConsumer).U32(c.ID), c) }
 
 // DeleteConsumer removes a consumer with its ack and marks. Trim its own log first.
 func (w *Writes) DeleteConsumer(id uint32) {
-	w.delete(w.Shard.key(tagConsumer).u32(id))
-	w.delete(w.Shard.key(tagAck).u32(id))
-	marks := w.Shard.key(tagMark).u32(id)
-	w.deleteRange(marks, marks.end())
+	w.delete(w.Shard.key(kv.TagConsumer).U32(id))
+	w.delete(w.Shard.key(kv.TagAck).U32(id))
+	marks := w.Shard.key(kv.TagMark).U32(id)
+	w.deleteRange(marks, marks.End())
 }
 
 // PutAdmitted notes that a cluster which may have lost writes may take a name for a new consumer's. The mark 0 takes that back.
 func (w *Writes) PutAdmitted(name string, mark uint32) {
-	if k := append(w.Shard.key(tagAdmitted), name...); mark == 0 {
+	if k := append(w.Shard.key(kv.TagAdmitted), name...); mark == 0 {
 		w.delete(k)
 	} else {
-		w.set(k, key(nil).u32(mark))
+		w.set(k, kv.Key(nil).U32(mark))
 	}
 }
 
 // Admitted returns that mark, or 0.
 func (v View) Admitted(name string) (mark uint32, err error) {
-	_, err = v.get(append(v.Shard.key(tagAdmitted), name...), func(value []byte) error { mark = binary.BigEndian.Uint32(value); return nil })
+	_, err = v.get(append(v.Shard.key(kv.TagAdmitted), name...), func(value []byte) error { mark = binary.BigEndian.Uint32(value); return nil })
 	return mark, err
 }
 
 // ForgetApp removes an app's row, and leaves its log.
-func (w *Writes) ForgetApp(id uint32) { w.delete(w.Shard.key(tagAppInfo).u32(id)) }
+func (w *Writes) ForgetApp(id uint32) { w.delete(w.Shard.key(kv.TagAppInfo).U32(id)) }
 
 // PutAck writes a consumer's last acknowledgement.
-func (w *Writes) PutAck(consumer uint32, ack []byte) { w.set(w.Shard.key(tagAck).u32(consumer), ack) }
+func (w *Writes) PutAck(consumer uint32, ack []byte) {
+	w.set(w.Shard.key(kv.TagAck).U32(consumer), ack)
+}
 
 // Ack returns it.
 func (v View) Ack(consumer uint32) ([]byte, error) {
-	return v.copyOf(v.Shard.key(tagAck).u32(consumer))
+	return v.copyOf(v.Shard.key(kv.TagAck).U32(consumer))
 }
 
 // Acks visits every consumer's. An ack is valid during the call.
 func (v View) Acks(fn func(consumer uint32, ack []byte) error) error {
-	return v.scanValues(v.Shard.key(tagAck), nil, func(rest, value []byte) error { return fn(binary.BigEndian.Uint32(rest), value) })
+	return v.scanValues(v.Shard.key(kv.TagAck), nil, func(rest, value []byte) error { return fn(binary.BigEndian.Uint32(rest), value) })
 }
 
 // Mark says that at a position of the log a loaded repo was withheld from a consumer, or given to it after all.
@@ -153,12 +157,12 @@ type Mark struct {
 }
 
 // marksOf is the prefix of a load's marks.
-func (s Shard) marksOf(consumer, branch, load uint32) key {
+func (s Shard) marksOf(consumer, branch, load uint32) kv.Key {
 	const branched = 1 << 31 // above every load number
 	if branch == 0 {
-		return s.key(tagMark).u32(consumer).u32(load)
+		return s.key(kv.TagMark).U32(consumer).U32(load)
 	}
-	return s.key(tagMark).u32(consumer).u32(branched).u32(branch).u32(load)
+	return s.key(kv.TagMark).U32(consumer).U32(branched).U32(branch).U32(load)
 }
 
 // PutMark writes one.
@@ -170,13 +174,13 @@ func (w *Writes) PutMark(consumer uint32, m Mark) {
 	if m.MaybeSent {
 		value = append(value, 1)
 	}
-	w.set(w.Shard.marksOf(consumer, m.Branch, m.Load).u64(m.At), value)
+	w.set(w.Shard.marksOf(consumer, m.Branch, m.Load).U64(m.At), value)
 }
 
 // LastMark returns a load's last mark at or before a position, or the zero Mark.
 func (v View) LastMark(consumer, branch, load uint32, position uint64) (m Mark, err error) {
-	prefix := v.Shard.marksOf(consumer, branch, load).clip()
-	err = v.last(prefix, prefix.u64(position+1), func(it *pebble.Iterator) error {
+	prefix := v.Shard.marksOf(consumer, branch, load).Clip()
+	err = v.last(prefix, prefix.U64(position+1), func(it *pebble.Iterator) error {
 		value, err := it.ValueAndErr()
 		m = Mark{Load: load, At: binary.BigEndian.Uint64(it.Key()[len(prefix):]), Withheld: len(value) > 0, MaybeSent: len(value) > 1, Branch: branch}
 		return err

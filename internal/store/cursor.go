@@ -6,17 +6,12 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // rowIter yields rows in order. They stay valid after the next call.
-type rowIter func() (row, bool)
-
-// span is a range of keys, and the direction in which to read it. A nil hi
-// means no upper limit.
-type span struct {
-	lo, hi  []byte
-	reverse bool
-}
+type rowIter func() (kv.Row, bool)
 
 // reading owns the iterators behind some cursors and collects their errors. A
 // cursor that fails ends early, so nothing read is of use unless close succeeds.
@@ -69,51 +64,51 @@ func (r *reading) step(it *pebble.Iterator, start *func() bool, reverse bool) ([
 }
 
 // rows reads plain rows under prefix. Keys come without the prefix.
-func (r *reading) rows(prefix key, s span) rowIter {
-	hi := append(prefix.clip(), s.hi...)
-	if s.hi == nil {
-		hi = prefix.end()
+func (r *reading) rows(prefix kv.Key, s kv.Span) rowIter {
+	hi := append(prefix.Clip(), s.Hi...)
+	if s.Hi == nil {
+		hi = prefix.End()
 	}
-	it := r.open(append(prefix.clip(), s.lo...), hi)
+	it := r.open(append(prefix.Clip(), s.Lo...), hi)
 	start := it.First
-	if s.reverse {
+	if s.Reverse {
 		start = it.Last
 	}
-	return func() (row, bool) {
-		value, ok := r.step(it, &start, s.reverse)
+	return func() (kv.Row, bool) {
+		value, ok := r.step(it, &start, s.Reverse)
 		if !ok {
-			return row{}, false
+			return kv.Row{}, false
 		}
-		return row{key: bytes.Clone(it.Key()[len(prefix):]), value: bytes.Clone(value)}, true
+		return kv.Row{Key: bytes.Clone(it.Key()[len(prefix):]), Value: bytes.Clone(value)}, true
 	}
 }
 
 // chunks reads rows that are stored many to a value, under prefix and the last
 // of their keys. decode must copy what it keeps.
-func (r *reading) chunks(prefix key, s span, decode func([]byte) ([]row, error)) rowIter {
-	it := r.open(append(prefix.clip(), s.lo...), prefix.end())
+func (r *reading) chunks(prefix kv.Key, s kv.Span, decode func([]byte) ([]kv.Row, error)) rowIter {
+	it := r.open(append(prefix.Clip(), s.Lo...), prefix.End())
 	start := it.First
-	if s.reverse {
+	if s.Reverse {
 		start = func() bool {
-			return s.hi != nil && it.SeekGE(append(prefix.clip(), s.hi...)) || it.Error() == nil && it.Last()
+			return s.Hi != nil && it.SeekGE(append(prefix.Clip(), s.Hi...)) || it.Error() == nil && it.Last()
 		}
 	}
-	var rows []row
-	return func() (row, bool) {
+	var rows []kv.Row
+	return func() (kv.Row, bool) {
 		for {
 			for len(rows) == 0 {
-				value, ok := r.step(it, &start, s.reverse)
+				value, ok := r.step(it, &start, s.Reverse)
 				if !ok {
-					return row{}, false
+					return kv.Row{}, false
 				}
-				if rows, r.err = decode(value); s.reverse {
+				if rows, r.err = decode(value); s.Reverse {
 					slices.Reverse(rows)
 				}
 			}
 			next := rows[0]
-			below, above := bytes.Compare(next.key, s.lo) < 0, s.hi != nil && bytes.Compare(next.key, s.hi) >= 0
-			if below && s.reverse || above && !s.reverse {
-				return row{}, false
+			below, above := bytes.Compare(next.Key, s.Lo) < 0, s.Hi != nil && bytes.Compare(next.Key, s.Hi) >= 0
+			if below && s.Reverse || above && !s.Reverse {
+				return kv.Row{}, false
 			}
 			if rows = rows[1:]; !below && !above {
 				return next, true
@@ -126,17 +121,17 @@ func (r *reading) chunks(prefix key, s span, decode func([]byte) ([]row, error))
 func overlay(base, top rowIter, reverse bool) rowIter {
 	b, hasBase := base()
 	t, hasTop := top()
-	return func() (next row, ok bool) {
+	return func() (next kv.Row, ok bool) {
 		order := -1
 		switch {
 		case !hasBase && !hasTop:
-			return row{}, false
+			return kv.Row{}, false
 		case !hasBase:
 			order = 1
 		case hasTop && reverse:
-			order = bytes.Compare(t.key, b.key)
+			order = bytes.Compare(t.Key, b.Key)
 		case hasTop:
-			order = bytes.Compare(b.key, t.key)
+			order = bytes.Compare(b.Key, t.Key)
 		}
 		if order <= 0 {
 			next = b

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // A repair gives a repo a new copy and deletes the old one. But a compaction reads deleted rows too, and so may a
@@ -72,7 +73,7 @@ func badBlocksAfter(it sstable.Iterator, last, end []byte) (b BadBlocks, ok bool
 		return b, false
 	}
 	b = BadBlocks{Shard: Shard(binary.BigEndian.Uint16(last)), tag: last[2], before: binary.BigEndian.Uint64(last[prefix:])}
-	if b.Shard >= stageSpan || b.tag != tagPack && b.tag != tagRow {
+	if b.Shard >= kv.StageSpan || b.tag != kv.TagPack && b.tag != kv.TagRow {
 		return b, false
 	}
 	isPast := func(n int) bool {
@@ -99,7 +100,7 @@ func badBlocksAfter(it sstable.Iterator, last, end []byte) (b BadBlocks, ok bool
 	return b, true
 }
 
-func (b BadBlocks) start(copyID uint64) []byte { return b.Shard.key(b.tag).u64(copyID) }
+func (b BadBlocks) start(copyID uint64) []byte { return b.Shard.key(b.tag).U64(copyID) }
 
 // Unused returns the keys around the blocks that belong to no copy in use, or ErrStillNeeded.
 func (b BadBlocks) Unused(r pebble.Reader) (pebble.KeyRange, error) {

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 const damagedShard = Shard(3)
@@ -22,7 +24,7 @@ type tableRow struct {
 
 // badBlocksOf writes a table with a block for each row, and spoils those whose value is "damaged".
 func badBlocksOf(t *testing.T, rows ...tableRow) []BadBlocks {
-	keyOf := func(r tableRow) key { return append(damagedShard.key(tagPack).u64(r.copyID), r.path...) }
+	keyOf := func(r tableRow) kv.Key { return append(damagedShard.key(kv.TagPack).U64(r.copyID), r.path...) }
 	path := filepath.Join(t.TempDir(), "000001.sst")
 	f, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 const (
@@ -47,7 +49,7 @@ type Draft struct {
 }
 
 type draftSpace struct {
-	arena key
+	arena kv.Key
 	rows  []draftRow
 	spare []draftRow // for sorting
 }
@@ -101,7 +103,7 @@ func (d *Draft) grow() {
 		d.rows = append(make([]draftRow, 0, min(4*len(d.rows), draftRows)), d.rows...)
 	}
 	if cap(d.arena)-len(d.arena) < smallDraftBytes/4 {
-		d.arena = append(make(key, 0, min(4*len(d.arena), draftBytes+smallDraftBytes)), d.arena...)
+		d.arena = append(make(kv.Key, 0, min(4*len(d.arena), draftBytes+smallDraftBytes)), d.arena...)
 	}
 }
 
@@ -111,7 +113,7 @@ func (d *Draft) Err() error { return d.err }
 // Purge has all the repo's private keys and index entries deleted as layers are merged. Its ID must not be used again.
 func (d *Draft) Purge() {
 	at := len(d.arena)
-	d.arena = Space{}.start(d.arena, kindPurged).u32(d.repo)
+	d.arena = Space{}.start(d.arena, kindPurged).U32(d.repo)
 	d.add(at, pebble.InternalKeyKindDelete, nil)
 }
 
@@ -197,26 +199,26 @@ func (d *Draft) add(at int, kind pebble.InternalKeyKind, value []byte) {
 }
 
 // take empties the arena into fn, in key order.
-func (d *Draft) take(fn func(*row) error) (err error) {
-	var out row
+func (d *Draft) take(fn func(*kv.Row) error) (err error) {
+	var out kv.Row
 	buf := make([]byte, 0, binary.MaxVarintLen64)
 	d.spare = slices.Grow(d.spare, cap(d.rows))
 	d.inOrder(d.rows, d.spare[:len(d.rows)], func(rows []draftRow) {
 		var total int64
 		for i := 0; i < len(rows) && err == nil; i++ {
 			r := rows[i]
-			out = row{d.keyOf(r), d.valueOf(r), r.kind == pebble.InternalKeyKindDelete}
+			out = kv.Row{Key: d.keyOf(r), Value: d.valueOf(r), Deleted: r.kind == pebble.InternalKeyKindDelete}
 			if r.kind == pebble.InternalKeyKindMerge {
-				total += int64(binary.LittleEndian.Uint64(out.value))
+				total += int64(binary.LittleEndian.Uint64(out.Value))
 			}
-			if i+1 < len(rows) && r.lead == rows[i+1].lead && bytes.Equal(out.key, d.keyOf(rows[i+1])) {
+			if i+1 < len(rows) && r.lead == rows[i+1].lead && bytes.Equal(out.Key, d.keyOf(rows[i+1])) {
 				continue
 			}
 			if r.kind == pebble.InternalKeyKindMerge {
 				if total == 0 {
 					continue
 				}
-				out.value, total = binary.AppendVarint(buf, total), 0
+				out.Value, total = binary.AppendVarint(buf, total), 0
 			}
 			err = fn(&out)
 		}
@@ -227,7 +229,7 @@ func (d *Draft) take(fn func(*row) error) (err error) {
 
 // stage empties the arena into a new stage.
 func (d *Draft) stage() {
-	w := newLayerWriter(d.shard, Layer{layerID: layerID{tagStage, d.ahead.NewID()}, repo: d.repo}, func(k, value []byte) error {
+	w := newLayerWriter(d.shard, Layer{layerID: layerID{kv.TagStage, d.ahead.NewID()}, repo: d.repo}, func(k, value []byte) error {
 		if d.err != nil {
 			return d.err
 		}
@@ -256,8 +258,8 @@ func (d *Draft) Finish(isCommit bool) ([]Layer, error) {
 		if err != nil {
 			return nil, err
 		}
-		buf := make(key, 0, 96)
-		d.fail(d.take(func(r *row) error {
+		buf := make(kv.Key, 0, 96)
+		d.fail(d.take(func(r *kv.Row) error {
 			buf = w.putOpenRow(buf, r)
 			return nil
 		}))

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -49,13 +50,13 @@ func (r *AppRows) layersWithDropped(apps []App) map[layerID]bool {
 	var rows layerCursor
 	for _, l := range r.list.closed {
 		rows.reset(l)
-		for from := (key{1}); l.inBlocks() && rows.start(r, span{lo: from}, leastAhead); {
-			id := appOf(rows.rows[rows.at].key)
+		for from := (kv.Key{1}); l.inBlocks() && rows.start(r, kv.Span{Lo: from}, leastAhead); {
+			id := appOf(rows.rows[rows.at].Key)
 			if !slices.ContainsFunc(apps, func(a App) bool { return a.ID == id }) {
 				found[l.layerID] = true
 				break
 			}
-			from = key{}.app(id).end()
+			from = kv.Key{}.App(id).End()
 		}
 	}
 	return found

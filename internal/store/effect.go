@@ -5,6 +5,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // effect is what one write may change of all that [Moments] remembers.
@@ -29,24 +32,24 @@ func (t *effect) read(batch []byte) {
 			return
 		}
 		switch k[2] {
-		case tagOpened:
+		case kv.TagOpened:
 			if t.open = true; kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindMerge {
 				t.everything = t.everything || bundleNumber(k[3+8:]) == 0 || eachBundled(value, t.noteRow) != nil
 			}
-		case tagLayers:
+		case kv.TagLayers:
 			if t.outline = true; kind == pebble.InternalKeyKindSet && k[3] == listPublished {
 				t.notePublished(value)
 			}
-		case tagAppInfo:
+		case kv.TagAppInfo:
 			t.outline = true
-		case tagApp, tagOldPublished:
+		case kv.TagApp, kv.TagOldPublished:
 			t.everything = true
 		}
 	}
 }
 
-func (t *effect) noteRow(r *row) {
-	if _, rest := splitApp(r.key); appKind(r.key) == kindCounter {
+func (t *effect) noteRow(r *kv.Row) {
+	if _, rest := splitApp(r.Key); appKind(r.Key) == kindCounter {
 		t.counters = append(t.counters, counterHash(rest[1:]))
 	}
 }
@@ -54,7 +57,7 @@ func (t *effect) noteRow(r *row) {
 // notePublished passes over a layer that is closed as it lies, whose rows have been seen.
 func (t *effect) notePublished(value []byte) {
 	var l Layer
-	if (&codec{in: value}).layer(&l); l.inBlocks() {
+	if codeLayer(&codec.Codec{In: value}, &l); l.inBlocks() {
 		t.stages = append(t.stages, l)
 	}
 }

@@ -3,6 +3,9 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // A purge retires the repo's ID, so that nothing which an app left under it can be
@@ -11,12 +14,12 @@ import (
 
 // Retire has a repo's items erased from the apps' logs.
 func (w *Writes) Retire(repo uint32, did string) {
-	w.set(w.Shard.key(tagRetired).u64(uint64(repo)), []byte(did))
+	w.set(w.Shard.key(kv.TagRetired).U64(uint64(repo)), []byte(did))
 }
 
 // Retired returns the repos whose items have yet to be erased.
 func (v View) Retired() (map[uint32]bool, error) {
-	ids, err := v.ids(tagRetired)
+	ids, err := v.ids(kv.TagRetired)
 	repos := map[uint32]bool{}
 	for _, id := range ids {
 		repos[uint32(id)] = true
@@ -25,17 +28,17 @@ func (v View) Retired() (map[uint32]bool, error) {
 }
 
 // Erased undoes Retire.
-func (w *Writes) Erased(repo uint32) { w.delete(w.Shard.key(tagRetired).u64(uint64(repo))) }
+func (w *Writes) Erased(repo uint32) { w.delete(w.Shard.key(kv.TagRetired).U64(uint64(repo))) }
 
 // EraseItems overwrites the items of some repos in an app's log, which keeps every position.
 // Items of format 1 name no repo, so they all go. It calls next for the Writes of each segment.
 func (v View) EraseItems(a App, repos map[uint32]bool, next func() (*Writes, error)) error {
-	prefix := v.Shard.key(tagLog).app(a.ID).clip()
-	return v.scanValues(prefix, key(nil).u64(a.Start+1), func(end, value []byte) error {
-		var run key
+	prefix := v.Shard.key(kv.TagLog).App(a.ID).Clip()
+	return v.scanValues(prefix, kv.Key(nil).U64(a.Start+1), func(end, value []byte) error {
+		var run kv.Key
 		items := bytes.Clone(value[1:])
 		if value[0] == segmentRun {
-			run = append(v.Shard.key(tagRun), value[1:9]...)
+			run = append(v.Shard.key(kv.TagRun), value[1:9]...)
 			var err error
 			if _, items, err = v.first(run, nil); err != nil {
 				return err
@@ -57,9 +60,9 @@ func (v View) EraseItems(a App, repos map[uint32]bool, next func() (*Writes, err
 
 // blankItems erases items in place, and reports whether it found any.
 func blankItems(items []byte, repos map[uint32]bool) (found bool) {
-	for c := (codec{in: items}); len(c.in) > 0; {
-		start := c.in
-		head, data := c.readUint(), c.readBytes()
+	for c := (codec.Codec{In: items}); len(c.In) > 0; {
+		start := c.In
+		head, data := c.ReadUint(), c.ReadBytes()
 		if repo := uint32(head >> itemRepoShift); head&(itemErased|itemNamesPurged) == 0 && (repo == 0 || repos[repo]) {
 			start[0] |= itemErased
 			clear(data)

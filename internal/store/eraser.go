@@ -14,6 +14,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -143,7 +144,7 @@ func (e *Eraser) rewrite(ctx context.Context, db *pebble.DB, from []byte) (next 
 	// A compaction passes over a table that nothing lies on, so each gets a write that changes no row.
 	// Merged layers are deleted whole, and have no blob files. A virtual table is what is left of a file with several.
 	for _, table := range slices.Concat(levels...) {
-		if k := table.Smallest.UserKey; len(k) < 3 || k[2] != tagMerged || table.Virtual {
+		if k := table.Smallest.UserKey; len(k) < 3 || k[2] != kv.TagMerged || table.Virtual {
 			if bytes.Compare(k, from) < 0 {
 				k = from
 			}

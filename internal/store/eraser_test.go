@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 func TestAPassTakesDeletedValuesOffTheDisk(t *testing.T) {
@@ -41,10 +42,10 @@ func TestAPassTakesDeletedValuesOffTheDisk(t *testing.T) {
 	// Each shard has its own tables, so there are several steps. One value in fifty goes, which is too little
 	// for Pebble to act on. Small ones are in tables and large ones in blob files.
 	values := map[string][]byte{}
-	var gone []key
+	var gone []kv.Key
 	for s := range Shard(2*eraseTables + 1) {
 		for i := range uint64(100) {
-			k, value := s.key(tagPack).u64(i), make([]byte, 100+i%2*2000)
+			k, value := s.key(kv.TagPack).U64(i), make([]byte, 100+i%2*2000)
 			rand.Read(value)
 			require.NoError(t, db.Set(k, value, pebble.NoSync))
 			if values[string(k)] = value; i == 50 || i == 51 {

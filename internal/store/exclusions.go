@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // Exclusion is a list of what the operator has ruled out. Those of accounts are derived from
@@ -28,7 +29,7 @@ type Excluded struct {
 	Name string
 }
 
-func (s Shard) excluded(e Excluded) key { return s.key(tagExclusion).tag(byte(e.In)).str(e.Name) }
+func (s Shard) excluded(e Excluded) kv.Key { return s.key(kv.TagExclusion).Tag(byte(e.In)).Str(e.Name) }
 
 // SetExcluded adds or removes an entry.
 func (w *Writes) SetExcluded(e Excluded, present bool) {
@@ -50,7 +51,7 @@ func (w *Writes) moveExclusions(did string, old, now *actor.State) {
 
 // Exclusions returns up to n entries after one, in order, from the lists up to last.
 func (v View) Exclusions(from Excluded, last Exclusion, n int) (entries []Excluded, err error) {
-	err = v.scan(v.Shard.key(tagExclusion), after([]byte(key{byte(from.In)}.str(from.Name))), func(rest []byte, _ *pebble.Iterator) error {
+	err = v.scan(v.Shard.key(kv.TagExclusion), kv.After([]byte(kv.Key{byte(from.In)}.Str(from.Name))), func(rest []byte, _ *pebble.Iterator) error {
 		if Exclusion(rest[0]) > last {
 			return errStop
 		}
@@ -68,7 +69,7 @@ func (v View) IsExcluded(e Excluded) (bool, error) {
 // ErasuresDropped returns how many of the shard's erasures have no app rows in this replica's layers.
 // Each replica writes that for itself, and a snapshot carries it along with the layers.
 func (v View) ErasuresDropped() (n uint32, err error) {
-	_, err = v.get(v.Shard.key(tagDropped), func(value []byte) error {
+	_, err = v.get(v.Shard.key(kv.TagDropped), func(value []byte) error {
 		n = binary.BigEndian.Uint32(value)
 		return nil
 	})
@@ -77,5 +78,5 @@ func (v View) ErasuresDropped() (n uint32, err error) {
 
 // SetErasuresDropped writes that number.
 func SetErasuresDropped(db *pebble.DB, s Shard, n uint32) error {
-	return db.Set(s.key(tagDropped), key(nil).u32(n), pebble.NoSync)
+	return db.Set(s.key(kv.TagDropped), kv.Key(nil).U32(n), pebble.NoSync)
 }

@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 	"math"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // An expiring counter has a row for each minute in which some of its additions lapse. Those rows are counters like any
@@ -32,7 +35,7 @@ func (d *Draft) AddUntil(s Space, name []byte, delta int64, until, now time.Time
 		return
 	}
 	at := len(d.arena)
-	d.arena = s.start(d.arena, kindExpiring).escaped(name).tag(0).tag(1).u32(minute)
+	d.arena = s.start(d.arena, kindExpiring).Escaped(name).Tag(0).Tag(1).U32(minute)
 	d.addCounter(at, delta)
 }
 
@@ -48,10 +51,10 @@ func (m *Merger) droppableMinute() uint32 {
 func (v View) ExpiringSums(app uint32, names [][]byte, now time.Time) ([]int64, error) {
 	sums := make([]int64, len(names))
 	for i, name := range names {
-		rows := Space{App: app}.start(nil, kindExpiring).escaped(name).tag(0).tag(1)
-		err := v.eachRow(app, span{lo: rows, hi: rows.end()}, func(r *row) bool {
-			if !lapsed(r.key, minuteOf(now)) {
-				sums[i] += varint(r.value)
+		rows := Space{App: app}.start(nil, kindExpiring).Escaped(name).Tag(0).Tag(1)
+		err := v.eachRow(app, kv.Span{Lo: rows, Hi: rows.End()}, func(r *kv.Row) bool {
+			if !lapsed(r.Key, minuteOf(now)) {
+				sums[i] += codec.Varint(r.Value)
 			}
 			return true
 		})
@@ -62,12 +65,12 @@ func (v View) ExpiringSums(app uint32, names [][]byte, now time.Time) ([]int64, 
 	return sums, nil
 }
 
-func (v View) eachRow(app uint32, s span, fn func(*row) bool) error {
+func (v View) eachRow(app uint32, s kv.Span, fn func(*kv.Row) bool) error {
 	rows, err := v.OpenAppRows()
 	if err != nil {
 		return err
 	}
-	for found := rows.merged(rows.layersOf(app), s, leastAhead); found.next() && fn(found.row); {
+	for found := rows.merged(rows.layersOf(app), s, leastAhead); found.next() && fn(found.Row); {
 	}
 	return rows.Close()
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -23,7 +24,7 @@ func (v View) Export(w io.Writer, did string, s *actor.State) error {
 	buffered := bufio.NewWriterSize(w, int(min(4096+400*s.Records, 256<<10)))
 	rows := v.recordRows(s.Copy, "", "", false)
 	if s.Records >= readAheadRecords {
-		rows = syncx.Ahead(rows, func(r row) int { return len(r.key) + len(r.value) }) // Unpacking is half the work.
+		rows = syncx.Ahead(rows, func(r kv.Row) int { return len(r.Key) + len(r.Value) }) // Unpacking is half the work.
 	}
 	err := verify.WriteExport(buffered, []byte(s.Commit), entries(rows))
 	if errors.Is(err, verify.ErrMalformed) {

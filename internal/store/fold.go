@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"math"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // foldRows and foldBytes bound the rows in one step of folding.
@@ -22,7 +24,7 @@ type Fold struct {
 	copy    uint64
 	version int
 	packs   *Writes
-	rows    []row
+	rows    []kv.Row
 }
 
 // Fold prepares a step for the rows from a path on. It passes over a pack with
@@ -35,17 +37,17 @@ func (v View) Fold(copyID uint64, from string, minRows, version int) (*Fold, err
 }
 
 func (f *Fold) prepare(rd *reading, from string, minRows int) error {
-	prefix := rd.view.Shard.key(tagPack).u64(f.copy).clip()
-	packs := rd.open(prefix, prefix.end())
-	next := rd.rows(rd.view.Shard.key(tagRow).u64(f.copy), span{lo: []byte(from)})
+	prefix := rd.view.Shard.key(kv.TagPack).U64(f.copy).Clip()
+	packs := rd.open(prefix, prefix.End())
+	next := rd.rows(rd.view.Shard.key(kv.TagRow).U64(f.copy), kv.Span{Lo: []byte(from)})
 	r, ok := next()
 	for ok && f.packs.Len() < foldBytes/2 && len(f.rows)+f.Left < foldRows {
-		packed := packs.SeekGE(append(prefix, r.key...))
-		onPack := func() bool { return ok && (!packed || bytes.Compare(r.key, packs.Key()[len(prefix):]) <= 0) }
-		var top, base []row
+		packed := packs.SeekGE(append(prefix, r.Key...))
+		onPack := func() bool { return ok && (!packed || bytes.Compare(r.Key, packs.Key()[len(prefix):]) <= 0) }
+		var top, base []kv.Row
 		size := 0
 		for ; onPack() && len(top) < foldRows && size < foldBytes; r, ok = next() {
-			top, size = append(top, r), size+len(r.value)
+			top, size = append(top, r), size+len(r.Value)
 		}
 		if len(top) < minRows && size < packBytes {
 			f.Left += len(top)
@@ -68,21 +70,21 @@ func (f *Fold) prepare(rd *reading, from string, minRows int) error {
 			break // The rest must wait until the store shows the new packs.
 		}
 	}
-	f.Next = string(r.key)
+	f.Next = string(r.Key)
 	return nil
 }
 
 // rewrite packs a pack's records again with the rows that lie on it.
-func (f *Fold) rewrite(base, top []row) error {
+func (f *Fold) rewrite(base, top []kv.Row) error {
 	packer := NewPacker(f.copy, f.version)
 	defer packer.Close()
 	merged := overlay(sliceCursor(base), sliceCursor(top), false)
 	for r, ok := merged(); ok; r, ok = merged() {
-		if len(r.value) > 0 {
-			if err := r.check(); err != nil {
+		if len(r.Value) > 0 {
+			if err := checkStored(r); err != nil {
 				return err
 			}
-			packer.add(f.packs, r.key, r.value)
+			packer.add(f.packs, r.Key, r.Value)
 		}
 	}
 	packer.Flush(f.packs)
@@ -95,20 +97,20 @@ func (f *Fold) rewrite(base, top []row) error {
 func (f *Fold) WriteTo(w *Writes, rewritten map[string]bool) {
 	w.Add(f.packs)
 	// A backup learns from these marks which packs have changed. Stack.Add dates them.
-	undated, marks := key(nil).u64(math.MaxUint64), w.Shard.key(tagFolded)
-	must(eachRow(f.packs.Repr(), func(pack row) { w.set(append(marks, pack.key[len(marks):]...), undated) }))
-	rows := w.Shard.key(tagRow).u64(f.copy)
+	undated, marks := kv.Key(nil).U64(math.MaxUint64), w.Shard.key(kv.TagFolded)
+	must(kv.EachRow(f.packs.Repr(), func(pack kv.Row) { w.set(append(marks, pack.Key[len(marks):]...), undated) }))
+	rows := w.Shard.key(kv.TagRow).U64(f.copy)
 	for _, r := range f.rows {
-		if !rewritten[string(r.key)] {
-			w.delete(append(rows, r.key...))
+		if !rewritten[string(r.Key)] {
+			w.delete(append(rows, r.Key...))
 		}
 	}
 }
 
-func sliceCursor(rows []row) rowIter {
-	return func() (next row, ok bool) {
+func sliceCursor(rows []kv.Row) rowIter {
+	return func() (next kv.Row, ok bool) {
 		if len(rows) == 0 {
-			return row{}, false
+			return kv.Row{}, false
 		}
 		next, rows = rows[0], rows[1:]
 		return next, true

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -69,7 +70,7 @@ func TestAFoldPassesOverPacksWithFewRows(t *testing.T) {
 		d.write(func(w *Writes) { step.WriteTo(w, nil) })
 		require.Empty(t, step.Next)
 		require.Equal(t, want.left, step.Left)
-		require.Equal(t, want.left, d.count(tagRow))
+		require.Equal(t, want.left, d.count(kv.TagRow))
 		d.compare(m)
 	}
 }

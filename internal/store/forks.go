@@ -1,6 +1,10 @@
 package store
 
-import "github.com/fxamacker/cbor/v2"
+import (
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+)
 
 // KeptForks is how many a shard remembers. A timeline's row is the one with its remainder by that.
 const KeptForks = 4096
@@ -12,7 +16,7 @@ type Fork struct {
 	Head, Named uint64
 }
 
-func (s Shard) fork(timeline uint32) key { return s.key(tagFork).u32(timeline % KeptForks) }
+func (s Shard) fork(timeline uint32) kv.Key { return s.key(kv.TagFork).U32(timeline % KeptForks) }
 
 // PutFork writes one.
 func (w *Writes) PutFork(f Fork) { w.setCBOR(w.Shard.fork(f.Timeline), f) }

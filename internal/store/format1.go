@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // Format 1 published a large change's app rows as sorted Pebble batches, and then drained them into place.
@@ -16,7 +18,7 @@ var ErrUpgrading = errors.New("the shard's app rows are being upgraded")
 
 // DrainOldStages moves what format 1 left of its stages into place. It passes each step to commit, which waits for it.
 func (v View) DrainOldStages(commit func(*Writes) error) error {
-	stages, err := v.ids(tagOldPublished)
+	stages, err := v.ids(kv.TagOldPublished)
 	for i := 0; i < len(stages) && err == nil; i++ {
 		err = v.drainOldStage(stages[i], commit)
 	}
@@ -24,7 +26,7 @@ func (v View) DrainOldStages(commit func(*Writes) error) error {
 }
 
 func (v View) drainOldStage(id uint64, commit func(*Writes) error) error {
-	prefix := v.Shard.key(tagOldStage).u64(id).clip()
+	prefix := v.Shard.key(kv.TagOldStage).U64(id).Clip()
 	for from, done := []byte(nil), false; !done; {
 		w := v.Shard.NewWrites()
 		done = true
@@ -40,7 +42,7 @@ func (v View) drainOldStage(id uint64, commit func(*Writes) error) error {
 		if err != nil {
 			return err
 		} else if done {
-			w.delete(v.Shard.key(tagOldPublished).u64(id))
+			w.delete(v.Shard.key(kv.TagOldPublished).U64(id))
 		}
 		if err := commit(w); err != nil {
 			return err
@@ -68,7 +70,7 @@ func (o *oldRows) free(ctx context.Context, db *pebble.DB, s Shard, bytes int64)
 		for n < len(shards) && shards[n] == shards[n-1]+1 {
 			n++
 		}
-		if err := db.Compact(ctx, shards[0].key(tagApp), shards[n-1].key(tagApp).end(), false); err != nil {
+		if err := db.Compact(ctx, shards[0].key(kv.TagApp), shards[n-1].key(kv.TagApp).End(), false); err != nil {
 			return err
 		}
 		shards = shards[n:]

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -96,7 +97,7 @@ const (
 
 // Header returns the shard's header, whose Format is 0 in a new shard.
 func (v View) Header() (h Header, err error) {
-	_, err = v.get(v.Shard.key(tagHeader), func(value []byte) error { return cbor.Unmarshal(value, &h) })
+	_, err = v.get(v.Shard.key(kv.TagHeader), func(value []byte) error { return cbor.Unmarshal(value, &h) })
 	if err == nil && h.Format > version.Newest {
 		err = fmt.Errorf("the data has format %d, and this version reads formats up to %d: run a newer version", h.Format, version.Newest)
 	}
@@ -105,7 +106,7 @@ func (v View) Header() (h Header, err error) {
 
 // HeaderIn returns the header that a batch writes, if it writes one that can be read.
 func (s Shard) HeaderIn(batch []byte) (h Header, found bool) {
-	want := s.key(tagHeader)
+	want := s.key(kv.TagHeader)
 	for r := batchrepr.Read(batch); ; {
 		kind, k, value, more, _ := r.Next()
 		if !more {
@@ -118,9 +119,9 @@ func (s Shard) HeaderIn(batch []byte) (h Header, found bool) {
 }
 
 // PutHeader writes the header.
-func (w *Writes) PutHeader(h *Header) { w.setCBOR(w.Shard.key(tagHeader), h) }
+func (w *Writes) PutHeader(h *Header) { w.setCBOR(w.Shard.key(kv.TagHeader), h) }
 
-func (w *Writes) setCBOR(k key, value any) {
+func (w *Writes) setCBOR(k kv.Key, value any) {
 	b, err := cbor.Marshal(value)
 	must(err)
 	w.set(k, b)
@@ -165,7 +166,7 @@ type App struct {
 
 // Apps returns the shard's apps in order of ID.
 func (v View) Apps() (apps []App, err error) {
-	err = v.scanValues(v.Shard.key(tagAppInfo), nil, func(_, value []byte) error {
+	err = v.scanValues(v.Shard.key(kv.TagAppInfo), nil, func(_, value []byte) error {
 		apps = append(apps, App{})
 		return cbor.Unmarshal(value, &apps[len(apps)-1])
 	})
@@ -174,25 +175,25 @@ func (v View) Apps() (apps []App, err error) {
 
 // App returns one of them, or the zero App.
 func (v View) App(id uint32) (a App, err error) {
-	_, err = v.get(v.Shard.key(tagAppInfo).u32(id), func(value []byte) error { return cbor.Unmarshal(value, &a) })
+	_, err = v.get(v.Shard.key(kv.TagAppInfo).U32(id), func(value []byte) error { return cbor.Unmarshal(value, &a) })
 	return a, err
 }
 
 // PutApp adds or updates an app.
-func (w *Writes) PutApp(a App) { w.setCBOR(w.Shard.key(tagAppInfo).u32(a.ID), a) }
+func (w *Writes) PutApp(a App) { w.setCBOR(w.Shard.key(kv.TagAppInfo).U32(a.ID), a) }
 
 // DeleteApp removes an app. Trim its log first. Each replica drops its rows as it merges their layers.
 func (w *Writes) DeleteApp(id uint32) {
-	w.delete(w.Shard.key(tagAppInfo).u32(id))
-	for _, tag := range []byte{tagApp, tagLog} {
-		prefix := w.Shard.key(tag).app(id)
-		w.deleteRange(prefix, prefix.end())
+	w.delete(w.Shard.key(kv.TagAppInfo).U32(id))
+	for _, tag := range []byte{kv.TagApp, kv.TagLog} {
+		prefix := w.Shard.key(tag).App(id)
+		w.deleteRange(prefix, prefix.End())
 	}
 }
 
 // HostRows visits the rows that the shard keeps for the hosts it owns.
 func (v View) HostRows(fn func(name string, value []byte)) error {
-	return v.scanValues(v.Shard.key(tagHosts), nil, func(name, value []byte) error {
+	return v.scanValues(v.Shard.key(kv.TagHosts), nil, func(name, value []byte) error {
 		fn(string(name), append([]byte{}, value...))
 		return nil
 	})
@@ -200,7 +201,7 @@ func (v View) HostRows(fn func(name string, value []byte)) error {
 
 // PutHostRow writes one of those rows; nil deletes it.
 func (w *Writes) PutHostRow(name string, value []byte) {
-	if k := w.Shard.key(tagHosts).str(name); value == nil {
+	if k := w.Shard.key(kv.TagHosts).Str(name); value == nil {
 		w.delete(k)
 	} else {
 		w.set(k, value)
@@ -208,18 +209,18 @@ func (w *Writes) PutHostRow(name string, value []byte) {
 }
 
 // Intend marks id as written but not published.
-func (w *Writes) Intend(id uint64) { w.set(w.Shard.key(tagIntent).u64(id), nil) }
+func (w *Writes) Intend(id uint64) { w.set(w.Shard.key(kv.TagIntent).U64(id), nil) }
 
 // Fulfil removes that mark.
-func (w *Writes) Fulfil(id uint64) { w.delete(w.Shard.key(tagIntent).u64(id)) }
+func (w *Writes) Fulfil(id uint64) { w.delete(w.Shard.key(kv.TagIntent).U64(id)) }
 
 // Intents returns the marked IDs.
-func (v View) Intents() ([]uint64, error) { return v.ids(tagIntent) }
+func (v View) Intents() ([]uint64, error) { return v.ids(kv.TagIntent) }
 
 // Abandon removes all that v shows under a marked ID.
 func (w *Writes) Abandon(v View, id uint64) error {
-	for _, tag := range []byte{tagPack, tagStage, tagOldStage, tagRun} {
-		if err := w.deletePrefix(v, w.Shard.key(tag).u64(id)); err != nil {
+	for _, tag := range []byte{kv.TagPack, kv.TagStage, kv.TagOldStage, kv.TagRun} {
+		if err := w.deletePrefix(v, w.Shard.key(tag).U64(id)); err != nil {
 			return err
 		}
 	}

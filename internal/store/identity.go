@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // Identity is a DID's signing key, as a multikey, and its host. The zero value
@@ -15,12 +16,12 @@ import (
 type Identity struct{ Key, Host string }
 
 func (w *Writes) putIdentity(did string, s *actor.State) {
-	k := w.Shard.key(tagIdentity).str(did)
+	k := w.Shard.key(kv.TagIdentity).Str(did)
 	if s.Key == "" || s.Status == actor.Erased { // Its state keeps them until the purge has ended.
 		w.delete(k)
 		return
 	}
-	w.set(k, key(nil).host(s.Key.String()).str(s.Host))
+	w.set(k, kv.Key(nil).Host(s.Key.String()).Str(s.Host))
 }
 
 // splitIdentity returns the parts of a row, in place.

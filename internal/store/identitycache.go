@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"golang.org/x/time/rate"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 const (
@@ -139,7 +141,7 @@ func (c *IdentityCache) Read(v View, mark uint64, did string) (id Identity, err 
 	if id, ok := c.Get(did); ok {
 		return id, nil
 	}
-	_, err = v.get(v.Shard.key(tagIdentity).str(did), func(value []byte) error {
+	_, err = v.get(v.Shard.key(kv.TagIdentity).Str(did), func(value []byte) error {
 		multikey, host, err := splitIdentity(value)
 		if err == nil {
 			id = Identity{string(multikey), string(host)}
@@ -179,7 +181,7 @@ func (c *IdentityCache) Load(v View, stopped func() bool) error {
 		return full
 	}
 	defer keepRows()
-	return v.scanValues(v.Shard.key(tagIdentity), nil, func(did, value []byte) error {
+	return v.scanValues(v.Shard.key(kv.TagIdentity), nil, func(did, value []byte) error {
 		multikey, host, err := splitIdentity(keep(&values, value))
 		if err != nil {
 			return err
@@ -203,12 +205,12 @@ func (c *IdentityCache) reserve(n int) {
 
 // Wrote takes a batch that has been committed to shard s.
 func (c *IdentityCache) Wrote(s Shard, repr []byte) {
-	prefix := s.key(tagIdentity)
+	prefix := s.key(kv.TagIdentity)
 	for r := batchrepr.Read(repr); len(r) > 0; {
 		kind, k, end, _, err := r.Next()
 		must(err) // Pebble has just read it.
 		if kind == pebble.InternalKeyKindRangeDelete {
-			if bytes.Compare(k, prefix.end()) < 0 && bytes.Compare(end, prefix) > 0 {
+			if bytes.Compare(k, prefix.End()) < 0 && bytes.Compare(end, prefix) > 0 {
 				c.mu.Lock()
 				c.resetLocked()
 				c.mu.Unlock()

@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // BenchmarkColdIdentities opens a store of 40M identities with nothing in the page cache, and reads them into memory as a
@@ -38,7 +40,7 @@ func BenchmarkColdIdentities(b *testing.B) {
 				binary.BigEndian.PutUint64(multikey[at:], rand.Uint64()&0x3f3f3f3f3f3f3f3f|0x4040404040404040)
 			}
 			multikey[multikeyBytes-1] = 'z'
-			w.set(s.key(tagIdentity).str(did(s, i)), key(nil).host(string(multikey)).str("https://host.example"))
+			w.set(s.key(kv.TagIdentity).Str(did(s, i)), kv.Key(nil).Host(string(multikey)).Str("https://host.example"))
 		}
 		w.PutHeader(&Header{LastRepo: each})
 		require.NoError(b, db.Apply(&w.batch, pebble.NoSync))

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -18,7 +19,7 @@ type InboxKey string
 
 // InboxKeyOf returns the key of the frame that ev was parsed from.
 func InboxKeyOf(ev *verify.Event, frame []byte) InboxKey {
-	return InboxKey(key(nil).u64(uint64(ev.Rev)).tag(byte(ev.Kind)).u64(xxhash.Sum64(frame)))
+	return InboxKey(kv.Key(nil).U64(uint64(ev.Rev)).Tag(byte(ev.Kind)).U64(xxhash.Sum64(frame)))
 }
 
 // InboxRow is a waiting frame.
@@ -28,11 +29,13 @@ type InboxRow struct {
 	Frame  []byte
 }
 
-func (s Shard) inbox(repo uint32, k InboxKey) key { return s.key(tagInbox).u32(repo).str(string(k)) }
+func (s Shard) inbox(repo uint32, k InboxKey) kv.Key {
+	return s.key(kv.TagInbox).U32(repo).Str(string(k))
+}
 
 // PutInbox stores a frame.
 func (w *Writes) PutInbox(repo uint32, r InboxRow) {
-	w.set(w.Shard.inbox(repo, r.Key), append(key(nil).u32(r.Stored.Asked), r.Frame...))
+	w.set(w.Shard.inbox(repo, r.Key), append(kv.Key(nil).U32(r.Stored.Asked), r.Frame...))
 }
 
 // DeleteInbox removes a frame.
@@ -47,7 +50,7 @@ func (w *Writes) ClearInbox(v View, repo uint32) error {
 func (v View) InInbox(repo uint32, k InboxKey, pending *Pending) (bool, error) {
 	full := v.Shard.inbox(repo, k)
 	if r, found := pending.find(full); found {
-		return !r.deleted, nil
+		return !r.Deleted, nil
 	}
 	return v.get(full, func([]byte) error { return nil })
 }
@@ -55,7 +58,7 @@ func (v View) InInbox(repo uint32, k InboxKey, pending *Pending) (bool, error) {
 // Inbox returns up to n frames after a key, and no more than about 4 MB.
 func (v View) Inbox(repo uint32, afterKey InboxKey, n int) (rows []InboxRow, err error) {
 	size := 0
-	err = v.scanValues(v.Shard.inbox(repo, ""), after(string(afterKey)), func(rest, value []byte) error {
+	err = v.scanValues(v.Shard.inbox(repo, ""), kv.After(string(afterKey)), func(rest, value []byte) error {
 		rows = append(rows, InboxRow{InboxKey(rest), actor.Stored{Asked: binary.BigEndian.Uint32(value)}, bytes.Clone(value[4:])})
 		size += len(value)
 		return stopUnless(len(rows) < n && size < 4<<20)

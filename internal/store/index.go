@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // Range selects index entries.
@@ -48,7 +50,7 @@ func (v View) Scan(app uint32, r Range, fn func(IndexEntry) bool) error {
 // Index reads one app's index. It is for one goroutine. Close it soon.
 type Index struct {
 	*AppRows
-	start  key
+	start  kv.Key
 	layers []Layer
 	owners map[uint32]string // "" for a repo that is not served
 }
@@ -59,32 +61,23 @@ func (v View) OpenIndex(app uint32) (*Index, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Index{rows, Space{App: app}.start(nil, kindIndex).clip(), rows.layersOf(app), map[uint32]string{}}, nil
+	return &Index{rows, Space{App: app}.start(nil, kindIndex).Clip(), rows.layersOf(app), map[uint32]string{}}, nil
 }
 
 // ScanList is [View.Scan] for one of several numbered lists that the caller merges. Its cursors leave
 // the prefix out, so they order the entries of all the lists. Unless repo is 0, only its entries count.
 func (x *Index) ScanList(r Range, number uint16, repo uint32, fn func(IndexEntry) bool) error {
-	x.scan(r, repo, x.start.escaped(r.Prefix).clip(), key(nil).u32(uint32(x.view.Shard)<<16|uint32(number)), fn)
+	x.scan(r, repo, x.start.Escaped(r.Prefix).Clip(), kv.Key(nil).U32(uint32(x.view.Shard)<<16|uint32(number)), fn)
 	return x.err
 }
 
 // within returns the keys that start with prefix and go on with something from r.From up to r.To.
-func (r Range) within(prefix key, extend func(key, []byte) key) span {
-	s := span{lo: extend(prefix.clip(), r.From), hi: prefix.end(), reverse: r.Reverse}
+func (r Range) within(prefix kv.Key, extend func(kv.Key, []byte) kv.Key) kv.Span {
+	s := kv.Span{Lo: extend(prefix.Clip(), r.From), Hi: prefix.End(), Reverse: r.Reverse}
 	if len(r.To) > 0 {
-		s.hi = extend(prefix.clip(), r.To)
+		s.Hi = extend(prefix.Clip(), r.To)
 	}
 	return s
-}
-
-// startAt leaves out the keys that come before k in the span's direction.
-func (s *span) startAt(k []byte) {
-	if s.reverse && bytes.Compare(k, s.hi) < 0 {
-		s.hi = after(k)
-	} else if !s.reverse && bytes.Compare(k, s.lo) > 0 {
-		s.lo = k
-	}
 }
 
 // follows reports whether a cursor comes after r.After in the range's direction.
@@ -94,33 +87,33 @@ func (r Range) follows(cursor []byte) bool {
 }
 
 // scan makes each cursor of what follows base in the entry's key, and then tail.
-func (x *Index) scan(r Range, only uint32, base key, tail []byte, fn func(IndexEntry) bool) {
-	prefix := x.start.escaped(r.Prefix)
-	s := r.within(prefix, key.escaped)
+func (x *Index) scan(r Range, only uint32, base kv.Key, tail []byte, fn func(IndexEntry) bool) {
+	prefix := x.start.Escaped(r.Prefix)
+	s := r.within(prefix, kv.Key.Escaped)
 	if len(r.After) > len(tail) { // Seek to the key, and leave the tail to the comparison below.
-		s.startAt(append(base, r.After[:len(r.After)-len(tail)]...))
+		s.StartAt(append(base, r.After[:len(r.After)-len(tail)]...))
 	}
-	if bytes.Compare(s.lo, s.hi) >= 0 {
+	if bytes.Compare(s.Lo, s.Hi) >= 0 {
 		return
 	}
 	layers := x.layersWith(only)
 	var with []*companions
 	for _, other := range r.With {
-		with = append(with, x.companions(layers, x.start.escaped(other), r.Reverse))
+		with = append(with, x.companions(layers, x.start.Escaped(other), r.Reverse))
 	}
 	for found := x.merged(layers, s, leastAhead); found.next(); {
-		e := IndexEntry{Cursor: slices.Concat(found.key[len(base):], tail)}
+		e := IndexEntry{Cursor: slices.Concat(found.Key[len(base):], tail)}
 		if !r.follows(e.Cursor) {
 			continue
 		}
-		repo := repoOf(found.key)
-		lacks := func(w *companions) bool { return !w.has(found.key[len(prefix):]) }
-		if !found.deleted && (only == 0 || repo == only) && !slices.ContainsFunc(with, lacks) {
+		repo := repoOf(found.Key)
+		lacks := func(w *companions) bool { return !w.has(found.Key[len(prefix):]) }
+		if !found.Deleted && (only == 0 || repo == only) && !slices.ContainsFunc(with, lacks) {
 			e.DID = x.owner(repo)
 		}
 		if e.DID != "" {
-			e.Value = found.copy()
-			e.Key = bytes.ReplaceAll(found.key[len(x.start):len(found.key)-indexSuffix], []byte{0, 0xff}, []byte{0})
+			e.Value = found.CopyValue()
+			e.Key = bytes.ReplaceAll(found.Key[len(x.start):len(found.Key)-indexSuffix], []byte{0, 0xff}, []byte{0})
 		}
 		if !fn(e) {
 			return
@@ -157,23 +150,23 @@ func (x *Index) owner(repo uint32) string {
 // the next is often in a block that has been decoded.
 type companions struct {
 	r       *AppRows
-	span    span
+	span    kv.Span
 	cursors []layerCursor // oldest first
-	key     key
+	key     kv.Key
 }
 
-func (r *AppRows) companions(layers []Layer, prefix key, reverse bool) *companions {
-	return &companions{r: r, span: span{prefix, prefix.end(), reverse}, cursors: r.newCursors(layers)}
+func (r *AppRows) companions(layers []Layer, prefix kv.Key, reverse bool) *companions {
+	return &companions{r: r, span: kv.Span{Lo: prefix, Hi: prefix.End(), Reverse: reverse}, cursors: r.newCursors(layers)}
 }
 
 // has reports whether there is an entry whose key ends in rest.
 func (w *companions) has(rest []byte) bool {
-	w.key = append(append(w.key[:0], w.span.lo...), rest...)
+	w.key = append(append(w.key[:0], w.span.Lo...), rest...)
 	repo := repoOf(w.key)
 	for i := len(w.cursors) - 1; i >= 0; i-- {
 		if c := &w.cursors[i]; w.r.mayHold(&c.layer, repo) {
 			if found := c.skipTo(w.r, w.key, w.span); found != nil {
-				return !found.deleted
+				return !found.Deleted
 			}
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // A shard's app rows lie in layers. The newest layer that has a private key or an index entry decides it, and
@@ -50,24 +52,24 @@ func appBit(app uint32) uint64 {
 	return 2 << (app % appBits)
 }
 
-func (c *codec) layer(l *Layer) {
-	numbers(c, &l.tag)
-	numbers(c, &l.id, &l.apps, &l.summary, &l.last)
-	numbers(c, &l.bytes, &l.rows)
-	numbers(c, &l.since)
-	numbers(c, &l.repo)
+func codeLayer(c *codec.Codec, l *Layer) {
+	codec.Numbers(c, &l.tag)
+	codec.Numbers(c, &l.id, &l.apps, &l.summary, &l.last)
+	codec.Numbers(c, &l.bytes, &l.rows)
+	codec.Numbers(c, &l.since)
+	codec.Numbers(c, &l.repo)
 }
 
-func (l layerID) inBlocks() bool { return l.tag == tagStage || l.tag == tagMerged }
+func (l layerID) inBlocks() bool { return l.tag == kv.TagStage || l.tag == kv.TagMerged }
 
 func (l layerID) is(other Layer) bool { return l == other.layerID }
 
 // prefix starts all the layer's keys in the store.
-func (l layerID) prefix(dst key, s Shard) key {
-	if dst = s.appendKey(dst, l.tag); l.tag == tagApp {
+func (l layerID) prefix(dst kv.Key, s Shard) kv.Key {
+	if dst = kv.AppendPrefix(dst, uint16(s), l.tag); l.tag == kv.TagApp {
 		return dst
 	}
-	return dst.u64(l.id)
+	return dst.U64(l.id)
 }
 
 // What follows the prefix of a layer in blocks.
@@ -95,14 +97,14 @@ type layerHead struct {
 // unless a deletion is overdue, so that a later backup need not copy what came before.
 type cuts [2]uint64
 
-func (c *codec) layerHead(h *layerHead) {
-	numbers(c, &h.open, &h.published, &h.backups, &h.cuts[0], &h.cuts[1])
+func codeHead(c *codec.Codec, h *layerHead) {
+	codec.Numbers(c, &h.open, &h.published, &h.backups, &h.cuts[0], &h.cuts[1])
 }
 
 func (w *Writes) putHead(h layerHead) {
-	c := codec{writing: true}
-	c.layerHead(&h)
-	w.set(w.Shard.listKey(listHead), c.out)
+	c := codec.Codec{Writing: true}
+	codeHead(&c, &h)
+	w.set(w.Shard.listKey(listHead), c.Out)
 }
 
 // layerList is a shard's layers as one replica has them.
@@ -112,45 +114,45 @@ type layerList struct {
 	taken  uint64
 }
 
-func (s Shard) listKey(part byte) key { return s.key(tagLayers).tag(part) }
+func (s Shard) listKey(part byte) kv.Key { return s.key(kv.TagLayers).Tag(part) }
 
 func (list *layerList) openLayer() Layer {
 	if list.open == 0 {
-		return Layer{layerID: layerID{tag: tagApp}}
+		return Layer{layerID: layerID{tag: kv.TagApp}}
 	}
-	return Layer{layerID: layerID{tagOpened, list.open}}
+	return Layer{layerID: layerID{kv.TagOpened, list.open}}
 }
 
 func (r *AppRows) readList() error {
-	list, it := &r.list, r.bounded(r.view.Shard.key(tagLayers))
-	c := codec{}
+	list, it := &r.list, r.bounded(r.view.Shard.key(kv.TagLayers))
+	c := codec.Codec{}
 	// Seeking skips the old versions of a row, which stepping would visit.
-	at := func(k key) (found bool) {
+	at := func(k kv.Key) (found bool) {
 		if found = it.SeekGE(k) && string(it.Key()) == string(k); found {
-			c.in = r.value()
+			c.In = r.value()
 		}
 		return found
 	}
 	more := func() {
 		list.closed = append(list.closed, Layer{})
-		c.layer(&list.closed[len(list.closed)-1])
+		codeLayer(&c, &list.closed[len(list.closed)-1])
 	}
 	if at(r.view.Shard.listKey(listHead)) {
-		c.layerHead(&list.layerHead)
+		codeHead(&c, &list.layerHead)
 	}
 	if list.published > 0 && at(r.view.Shard.listKey(listOwn)) {
-		for numbers(&c, &list.taken); len(c.in) > 0; {
+		for codec.Numbers(&c, &list.taken); len(c.In) > 0; {
 			more()
 		}
 	}
 	n := list.taken
 	if n < list.published {
-		for ok := it.SeekGE(r.view.Shard.listKey(listPublished).u64(n + 1)); ok; ok = n < list.published && it.Next() {
-			c.in, n = r.value(), n+1
+		for ok := it.SeekGE(r.view.Shard.listKey(listPublished).U64(n + 1)); ok; ok = n < list.published && it.Next() {
+			c.In, n = r.value(), n+1
 			more()
 		}
 	}
-	if r.fail(it.Error()); r.err == nil && (c.failed || n != list.published) {
+	if r.fail(it.Error()); r.err == nil && (c.Failed || n != list.published) {
 		return fmt.Errorf("%w: the list of layers", ErrCorrupt)
 	}
 	return r.err
@@ -158,12 +160,12 @@ func (r *AppRows) readList() error {
 
 // putOwnList replaces old with layers, on this replica alone.
 func (w *Writes) putOwnList(old *layerList, layers []Layer) {
-	c := codec{writing: true, out: binary.AppendUvarint(nil, old.published)}
+	c := codec.Codec{Writing: true, Out: binary.AppendUvarint(nil, old.published)}
 	for i := range layers {
-		c.layer(&layers[i])
+		codeLayer(&c, &layers[i])
 	}
-	w.set(w.Shard.listKey(listOwn), c.out)
+	w.set(w.Shard.listKey(listOwn), c.Out)
 	for n := old.taken + 1; n <= old.published; n++ {
-		w.delete(w.Shard.listKey(listPublished).u64(n))
+		w.delete(w.Shard.listKey(listPublished).U64(n))
 	}
 }

@@ -4,22 +4,24 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // layerCursor reads a span of one layer. It holds no iterator: it copies a little at a time, and seeks again
 // for more, so that many cursors can share one.
 type layerCursor struct {
 	layer Layer
-	span  span // what is left to fetch
-	ahead int  // bytes to fetch next time
+	span  kv.Span // what is left to fetch
+	ahead int     // bytes to fetch next time
 	begun bool
 	ended bool // there is nothing left to fetch
 
-	rows   []row
-	older  []row    // the rows before those
+	rows   []kv.Row
+	older  []kv.Row // the rows before those
 	at     int      // the current one of rows
 	blocks [][]byte // fetched, and not decoded yet
-	wanted span
+	wanted kv.Span
 
 	spareBlocks [][]byte
 
@@ -81,21 +83,21 @@ func (c *layerCursor) next(r *AppRows) bool {
 
 // skipTo returns the row of a key in s, or nil. Each key must come later in s's direction than the one before.
 // It never moves past the rows in hand: seeking afresh costs no more than reading on.
-func (c *layerCursor) skipTo(r *AppRows, k []byte, s span) *row {
+func (c *layerCursor) skipTo(r *AppRows, k []byte, s kv.Span) *kv.Row {
 	for range 2 {
 		for ; c.at < len(c.rows); c.at++ {
-			if order := bytes.Compare(c.rows[c.at].key, k); order == 0 {
+			if order := bytes.Compare(c.rows[c.at].Key, k); order == 0 {
 				return &c.rows[c.at]
-			} else if order > 0 != s.reverse {
+			} else if order > 0 != s.Reverse {
 				return nil
 			}
 		}
 		if c.ended && len(c.blocks) == 0 {
 			break
-		} else if s.reverse {
-			s.hi = after(k)
+		} else if s.Reverse {
+			s.Hi = kv.After(k)
 		} else {
-			s.lo = bytes.Clone(k)
+			s.Lo = bytes.Clone(k)
 		}
 		c.start(r, s, leastAhead)
 	}
@@ -103,7 +105,7 @@ func (c *layerCursor) skipTo(r *AppRows, k []byte, s span) *row {
 }
 
 // start moves to the first row of a span. In reverse, that needs an upper limit.
-func (c *layerCursor) start(r *AppRows, s span, ahead int) bool {
+func (c *layerCursor) start(r *AppRows, s kv.Span, ahead int) bool {
 	c.reset(c.layer)
 	c.span, c.wanted, c.ahead = s, s, ahead
 	return c.next(r)
@@ -118,17 +120,17 @@ func (c *layerCursor) fetch(r *AppRows, prefix int, ok bool, fn func(rest, value
 		rest = keep(buffer, it.Key()[prefix:])
 		if ok = fn(rest, keep(buffer, r.value())); !ok || len(*buffer) >= c.ahead {
 			break
-		} else if c.span.reverse {
+		} else if c.span.Reverse {
 			ok = it.Prev()
 		} else {
 			ok = it.Next()
 		}
 	}
 	r.fail(it.Error())
-	if c.ended, c.ahead = !ok, min(4*c.ahead, mostAhead); c.span.reverse {
-		c.span.hi = bytes.Clone(rest)
+	if c.ended, c.ahead = !ok, min(4*c.ahead, mostAhead); c.span.Reverse {
+		c.span.Hi = bytes.Clone(rest)
 	} else {
-		c.span.lo = after(rest)
+		c.span.Lo = kv.After(rest)
 	}
 }
 
@@ -137,13 +139,13 @@ func (c *layerCursor) fetchRows(r *AppRows) {
 		c.fetchBundled(r, bundles)
 		return
 	}
-	prefix := c.layer.prefix(nil, r.view.Shard).clip()
-	hi := prefix.end()
-	if c.span.hi != nil {
-		hi = append(prefix, c.span.hi...)
+	prefix := c.layer.prefix(nil, r.view.Shard).Clip()
+	hi := prefix.End()
+	if c.span.Hi != nil {
+		hi = append(prefix, c.span.Hi...)
 	}
-	it := r.between(append(prefix, c.span.lo...), hi)
-	c.fetch(r, len(prefix), c.span.reverse && it.Last() || !c.span.reverse && it.First(), func(k, value []byte) bool {
+	it := r.between(append(prefix, c.span.Lo...), hi)
+	c.fetch(r, len(prefix), c.span.Reverse && it.Last() || !c.span.Reverse && it.First(), func(k, value []byte) bool {
 		if r.met != nil && appKind(k) != kindCounter {
 			r.met.Add(repoOf(k))
 		}
@@ -154,24 +156,24 @@ func (c *layerCursor) fetchRows(r *AppRows) {
 
 // fetchBlocks relies on a page's label, which is its last key.
 func (c *layerCursor) fetchBlocks(r *AppRows) {
-	prefix := c.layer.prefix(nil, r.view.Shard).tag(partBlock).clip()
-	it := r.between(append(prefix, c.span.lo...), prefix.end())
+	prefix := c.layer.prefix(nil, r.view.Shard).Tag(partBlock).Clip()
+	it := r.between(append(prefix, c.span.Lo...), prefix.End())
 	var ok bool
 	switch {
-	case !c.span.reverse:
+	case !c.span.Reverse:
 		ok = it.First()
 	case !c.begun:
-		ok = it.SeekGE(append(prefix, c.span.hi...)) || it.Error() == nil && it.Last()
+		ok = it.SeekGE(append(prefix, c.span.Hi...)) || it.Error() == nil && it.Last()
 	default:
-		ok = it.SeekLT(append(prefix, c.span.hi...))
+		ok = it.SeekLT(append(prefix, c.span.Hi...))
 	}
 	c.begun, c.blocks = true, c.spareBlocks[:0]
 	c.fetch(r, len(prefix), ok, func(label, page []byte) bool {
 		passedLo := c.addBlocks(&r.page, page)
-		if c.span.reverse {
+		if c.span.Reverse {
 			return !passedLo
 		}
-		return c.span.hi == nil || bytes.Compare(label, c.span.hi) < 0
+		return c.span.Hi == nil || bytes.Compare(label, c.span.Hi) < 0
 	})
 	c.spareBlocks = c.blocks
 }
@@ -179,35 +181,35 @@ func (c *layerCursor) fetchBlocks(r *AppRows) {
 // addBlocks takes those of a page that may have wanted rows, and reports whether others come before them.
 func (c *layerCursor) addBlocks(r *pageReader, page []byte) (passedLo bool) {
 	r.reset(page)
-	from, passedLo := len(c.blocks), c.wanted.lo != nil && r.skipBlocksBefore(c.wanted.lo)
-	for more := true; more; more = (c.wanted.hi == nil || bytes.Compare(r.nextBlockKey(), c.wanted.hi) < 0) && r.nextBlock() {
+	from, passedLo := len(c.blocks), c.wanted.Lo != nil && r.skipBlocksBefore(c.wanted.Lo)
+	for more := true; more; more = (c.wanted.Hi == nil || bytes.Compare(r.nextBlockKey(), c.wanted.Hi) < 0) && r.nextBlock() {
 		c.blocks = append(c.blocks, r.block)
 	}
-	if c.span.reverse {
+	if c.span.Reverse {
 		slices.Reverse(c.blocks[from:])
 	}
 	return passedLo
 }
 
 func (c *layerCursor) decode(r *AppRows) {
-	block, keys, lo, hi := &r.page.blockReader, turn(&c.keys), c.wanted.lo, c.wanted.hi
+	block, keys, lo, hi := &r.page.blockReader, turn(&c.keys), c.wanted.Lo, c.wanted.Hi
 	// Growing these by steps would be most of a short scan's work.
 	c.rows, *keys = slices.Grow(c.rows, 32), slices.Grow(*keys, 32*32)
 	for block.reset(c.blocks[0]); block.next(); {
 		if lo != nil {
-			if bytes.Compare(block.key, lo) < 0 {
-				c.ended = c.ended || c.span.reverse
+			if bytes.Compare(block.Key, lo) < 0 {
+				c.ended = c.ended || c.span.Reverse
 				continue
 			}
 			lo = nil
 		}
-		if hi != nil && bytes.Compare(block.key, hi) >= 0 {
+		if hi != nil && bytes.Compare(block.Key, hi) >= 0 {
 			break
 		}
-		c.rows = append(c.rows, row{keep(keys, block.key), block.value, block.deleted})
+		c.rows = append(c.rows, kv.Row{Key: keep(keys, block.Key), Value: block.Value, Deleted: block.Deleted})
 	}
 	r.fail(block.err())
-	if c.blocks = c.blocks[1:]; c.span.reverse {
+	if c.blocks = c.blocks[1:]; c.span.Reverse {
 		slices.Reverse(c.rows)
 	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // stager drafts repos whose rows are shaped like those of a search index with counted, listed likes.
@@ -79,7 +81,7 @@ func BenchmarkMerge(b *testing.B) {
 	require.NoError(b, m.commit(s.writes))
 	require.NoError(b, db.Flush())
 	for b.Loop() {
-		m.output, m.paths = Layer{layerID: layerID{tagMerged, 1}}, nil
+		m.output, m.paths = Layer{layerID: layerID{kv.TagMerged, 1}}, nil
 		require.NoError(b, m.write(b.Context()))
 		require.NoError(b, m.closeTable())
 	}

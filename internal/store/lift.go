@@ -101,16 +101,16 @@ func appendBits(dst, text []byte) ([]byte, bool) {
 // value undoes lift.
 func (r *rowReader) value(dst []byte, wanted bool) []byte {
 	for {
-		head := r.text.readUint()
-		if piece := r.text.read(head >> 2); wanted {
+		head := r.text.ReadUint()
+		if piece := r.text.Read(head >> 2); wanted {
 			dst = append(dst, piece...)
 		}
 		m := int(head&3) - 1
 		if m < 0 || m >= len(markers) {
-			r.text.failed = r.text.failed || m >= 0
+			r.text.Failed = r.text.Failed || m >= 0
 			return dst
 		}
-		if bits := r.bits.read(uint64(markers[m].chars / 8 * 5)); wanted {
+		if bits := r.bits.Read(uint64(markers[m].chars / 8 * 5)); wanted {
 			dst = atp.AppendBase32(dst, bits)
 		}
 	}

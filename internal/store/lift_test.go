@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 )
 
 // Each record is the one before with a few bytes changed, so that the layout
@@ -24,12 +26,12 @@ func TestLiftedRecordsComeBackWhateverCameBefore(t *testing.T) {
 			rest, bits := l.lift(nil, nil, record)
 			lifted += len(bits)
 			for _, wanted := range []bool{true, false} {
-				r := rowReader{packText: packText{text: codec{in: rest}}, bits: codec{in: bits}}
+				r := rowReader{packText: packText{text: codec.Codec{In: rest}}, bits: codec.Codec{In: bits}}
 				if got := r.value(nil, wanted); wanted {
 					require.Equal(t, record, got)
 				}
-				require.False(t, r.text.failed || r.bits.failed)
-				require.Zero(t, len(r.text.in)+len(r.bits.in))
+				require.False(t, r.text.Failed || r.bits.Failed)
+				require.Zero(t, len(r.text.In)+len(r.bits.In))
 			}
 			record[rng.IntN(len(record))] = "a7:!\xff"[rng.IntN(5)]
 		}

@@ -7,6 +7,9 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // An app's log is a string of bytes, and a position is an offset in it. Each
@@ -68,7 +71,7 @@ func (s *Items) append(flags uint64, item []byte) {
 
 // PutSegment writes items that end at a position.
 func (w *Writes) PutSegment(app uint32, end uint64, items []byte) {
-	k := w.Shard.key(tagLog).app(app).u64(end)
+	k := w.Shard.key(kv.TagLog).App(app).U64(end)
 	op := w.batch.SetDeferred(len(k), 1+len(items))
 	copy(op.Key, k)
 	op.Value[0] = segmentInline
@@ -78,20 +81,20 @@ func (w *Writes) PutSegment(app uint32, end uint64, items []byte) {
 
 // PutRunPart writes items that end at an offset in a run.
 func (w *Writes) PutRunPart(run, end uint64, items []byte) {
-	w.set(w.Shard.key(tagRun).u64(run).u64(end), items)
+	w.set(w.Shard.key(kv.TagRun).U64(run).U64(end), items)
 }
 
 // PutRun gives a run of the given length its place in the log.
 func (w *Writes) PutRun(app uint32, end, run, length uint64) {
-	w.set(w.Shard.key(tagLog).app(app).u64(end), key{segmentRun}.u64(run).u64(length))
+	w.set(w.Shard.key(kv.TagLog).App(app).U64(end), kv.Key{segmentRun}.U64(run).U64(length))
 }
 
 // LogHead returns the position at which an app's log ends.
 func (v View) LogHead(a App) (uint64, error) {
-	prefix := v.Shard.key(tagLog).app(a.ID)
+	prefix := v.Shard.key(kv.TagLog).App(a.ID)
 	head := a.Start
 	rd := reading{view: v}
-	if it := rd.open(prefix.clip().u64(a.Start), prefix.end()); it != nil && it.Last() {
+	if it := rd.open(prefix.Clip().U64(a.Start), prefix.End()); it != nil && it.Last() {
 		head = binary.BigEndian.Uint64(it.Key()[len(prefix):])
 	}
 	return head, rd.close()
@@ -119,14 +122,14 @@ func (v View) ReadLog(app uint32, from uint64, maxBytes int, exact bool) (items 
 		maxBytes -= int(min(end-from, uint64(len(segment))))
 		return stopUnless(maxBytes > 0 || len(items) == 0)
 	}
-	err = v.scanValues(v.Shard.key(tagLog).app(app), key(nil).u64(from+1), func(rest, value []byte) error {
+	err = v.scanValues(v.Shard.key(kv.TagLog).App(app), kv.Key(nil).U64(from+1), func(rest, value []byte) error {
 		end := binary.BigEndian.Uint64(rest)
 		if value[0] == segmentInline {
 			return take(end, value[1:])
 		}
 		start := end - binary.BigEndian.Uint64(value[9:])
-		run := append(v.Shard.key(tagRun), value[1:9]...)
-		err := v.scanValues(run, key(nil).u64(max(from, start)-start+1), func(rest, part []byte) error {
+		run := append(v.Shard.key(kv.TagRun), value[1:9]...)
+		err := v.scanValues(run, kv.Key(nil).U64(max(from, start)-start+1), func(rest, part []byte) error {
 			return take(start+binary.BigEndian.Uint64(rest), part)
 		})
 		if err != nil {
@@ -140,13 +143,13 @@ func (v View) ReadLog(app uint32, from uint64, maxBytes int, exact bool) (items 
 // appendItems appends those items of a segment that start at or after from.
 func appendItems(items []LogItem, end uint64, segment []byte, from uint64, exact bool) ([]LogItem, error) {
 	pos := end - uint64(len(segment))
-	for c := (codec{in: segment}); len(c.in) > 0; {
-		head, data := c.readUint(), c.readBytes()
-		if c.failed {
+	for c := (codec.Codec{In: segment}); len(c.In) > 0; {
+		head, data := c.ReadUint(), c.ReadBytes()
+		if c.Failed {
 			return nil, fmt.Errorf("%w: log segment", ErrCorrupt)
 		}
 		start := pos
-		pos = end - uint64(len(c.in))
+		pos = end - uint64(len(c.In))
 		if exact && start < from && pos > from {
 			return nil, ErrLogPosition
 		} else if start >= from && head&itemErased == 0 {
@@ -159,9 +162,9 @@ func appendItems(items []LogItem, end uint64, segment []byte, from uint64, exact
 // TrimLog removes the segments that end at or before upTo, and returns where
 // the log then starts.
 func (w *Writes) TrimLog(v View, a App, upTo uint64) (start uint64, err error) {
-	prefix := w.Shard.key(tagLog).app(a.ID).clip()
+	prefix := w.Shard.key(kv.TagLog).App(a.ID).Clip()
 	start = a.Start
-	err = v.scan(prefix, key(nil).u64(a.Start+1), func(rest []byte, it *pebble.Iterator) error {
+	err = v.scan(prefix, kv.Key(nil).U64(a.Start+1), func(rest []byte, it *pebble.Iterator) error {
 		end := binary.BigEndian.Uint64(rest)
 		if end > upTo {
 			return errStop
@@ -169,12 +172,12 @@ func (w *Writes) TrimLog(v View, a App, upTo uint64) (start uint64, err error) {
 		start = end
 		// Only a value of a pointer's size is worth fetching.
 		if lazy := it.LazyValue(); lazy.Len() == 17 && it.Value()[0] == segmentRun {
-			return w.deletePrefix(v, append(w.Shard.key(tagRun), it.Value()[1:9]...))
+			return w.deletePrefix(v, append(w.Shard.key(kv.TagRun), it.Value()[1:9]...))
 		}
 		return nil
 	})
 	if err == nil && start > a.Start {
-		w.deleteRange(prefix.u64(a.Start), prefix.u64(start+1))
+		w.deleteRange(prefix.U64(a.Start), prefix.U64(start+1))
 	}
 	return start, err
 }

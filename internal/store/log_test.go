@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // logModel is what an app's log should hold.
@@ -104,7 +105,7 @@ func TestLogAgreesWithAListThroughRunsAndTrims(t *testing.T) {
 		require.Positive(t, m.runs)
 		m.trim(m.head)
 		m.compare()
-		require.Equal(t, []int{1, 0}, []int{d.count(tagLog), d.count(tagRun)})
+		require.Equal(t, []int{1, 0}, []int{d.count(kv.TagLog), d.count(kv.TagRun)})
 	})
 }
 

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 var (
@@ -66,7 +68,7 @@ func (m *merge) run(ctx context.Context, guard Guard) (err error) {
 		}
 		return m.install()
 	})
-	if failure != nil || m.inputs[0].tag != tagApp {
+	if failure != nil || m.inputs[0].tag != kv.TagApp {
 		return failure
 	}
 	err = m.oldRows.free(ctx, m.DB, m.shard, m.inputs[0].bytes)
@@ -103,21 +105,21 @@ func (m *merge) write(ctx context.Context) error {
 				return err
 			}
 		}
-		if (app >= 0x80 || rows.key[0] != byte(app)) && appOf(rows.key) != app {
-			app = appOf(rows.key)
+		if (app >= 0x80 || rows.Key[0] != byte(app)) && appOf(rows.Key) != app {
+			app = appOf(rows.Key)
 			exists = slices.ContainsFunc(apps, func(a App) bool { return a.ID == app })
 		}
-		keep := exists && (!rows.deleted || !m.bottom)
+		keep := exists && (!rows.Deleted || !m.bottom)
 		switch rows.kind {
 		case kindPurged:
-			purged.Add(repoOf(rows.key))
+			purged.Add(repoOf(rows.Key))
 		case kindCounter:
-			keep = keep && varint(rows.value) != 0 && !lapsed(rows.key, droppable)
+			keep = keep && codec.Varint(rows.Value) != 0 && !lapsed(rows.Key, droppable)
 		default:
-			keep = keep && (purged.IsEmpty() || !purged.Contains(repoOf(rows.key)))
+			keep = keep && (purged.IsEmpty() || !purged.Contains(repoOf(rows.Key)))
 		}
 		if keep {
-			r.fail(w.add(&rows.row))
+			r.fail(w.add(&rows.Row))
 		}
 	}
 	if r.fail(rows.checkCounts()); r.err == nil {
@@ -207,8 +209,8 @@ func (m *merge) install() error {
 
 // deleteLayer starts inside the layer, before its first row, so that spanPolicy can tell it from a wider deletion.
 func (w *Writes) deleteLayer(l layerID) {
-	prefix := l.prefix(nil, w.Shard).clip()
-	w.deleteRange(prefix.tag(0), prefix.end())
+	prefix := l.prefix(nil, w.Shard).Clip()
+	w.deleteRange(prefix.Tag(0), prefix.End())
 }
 
 func (m *merge) commit(w *Writes) error {
@@ -225,14 +227,14 @@ func (m *merge) commit(w *Writes) error {
 
 // deleteUnlisted removes the merged layers that a crash, here or on the sender of a snapshot, left out of the list.
 func (r *AppRows) deleteUnlisted(w *Writes) {
-	all := r.view.Shard.key(tagMerged)
+	all := r.view.Shard.key(kv.TagMerged)
 	it := r.bounded(all)
 	for ok := it.First(); ok; {
-		l := layerID{tagMerged, binary.BigEndian.Uint64(it.Key()[len(all):])}
+		l := layerID{kv.TagMerged, binary.BigEndian.Uint64(it.Key()[len(all):])}
 		if !slices.ContainsFunc(r.list.closed, l.is) {
 			w.deleteLayer(l)
 		}
-		ok = it.SeekGE(l.prefix(nil, r.view.Shard).end())
+		ok = it.SeekGE(l.prefix(nil, r.view.Shard).End())
 	}
 	r.fail(it.Error())
 }

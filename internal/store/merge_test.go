@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -58,7 +59,7 @@ func TestPowerLossDuringAMergeLosesAndDoublesNothing(t *testing.T) {
 		}))
 		crash()
 		unlisted := crashed[2]
-		require.Positive(t, unlisted.count(tagMerged), "the tables are durable before the list")
+		require.Positive(t, unlisted.count(kv.TagMerged), "the tables are durable before the list")
 		require.Greater(t, len(unlisted.layers()), 1)
 		require.NoError(t, d.db.Flush())
 		crash()
@@ -66,7 +67,7 @@ func TestPowerLossDuringAMergeLosesAndDoublesNothing(t *testing.T) {
 			after.compare()
 			after.lead().mergeAll()
 			after.compare()
-			require.Equal(t, d.count(tagMerged), after.count(tagMerged), "an unlisted layer is left")
+			require.Equal(t, d.count(kv.TagMerged), after.count(kv.TagMerged), "an unlisted layer is left")
 		}
 	})
 }
@@ -77,7 +78,7 @@ func TestAMergeOfReplacedDataIsThrownAway(t *testing.T) {
 	replaced, before := errors.New("replaced"), m.layers()
 	require.ErrorIs(t, m.mergeOf(0, 2).run(t.Context(), func(func() error) error { return replaced }), replaced)
 	require.Equal(t, before, m.layers())
-	require.Zero(t, m.count(tagMerged))
+	require.Zero(t, m.count(kv.TagMerged))
 	left, err := m.fs.List(m.merger.Dir)
 	require.NoError(t, err)
 	require.Empty(t, left)
@@ -86,9 +87,9 @@ func TestAMergeOfReplacedDataIsThrownAway(t *testing.T) {
 func TestAMergeNoticesALostBlock(t *testing.T) {
 	m := newAppModel(newDisk(t, 1)).lead()
 	m.fill()
-	label, _, err := m.first(m.Shard.key(tagStage), nil)
+	label, _, err := m.first(m.Shard.key(kv.TagStage), nil)
 	require.NoError(t, err)
-	m.write(func(w *Writes) { w.delete(append(m.Shard.key(tagStage), label...)) })
+	m.write(func(w *Writes) { w.delete(append(m.Shard.key(kv.TagStage), label...)) })
 	require.ErrorIs(t, m.mergeOf(0, len(m.layers())).run(t.Context(), unguarded), ErrCorrupt)
 }
 
@@ -148,12 +149,12 @@ func TestFormat1RowsAreReadAndThenRewritten(t *testing.T) {
 			m.private[at], m.index[at] = value, value
 			m.sums[place{at.app, 0, at.name}]++
 		}
-		require.NoError(t, c.take(func(r *row) error {
-			w, k := m.Shard.NewWrites(), append(m.Shard.key(tagApp), r.key...)
-			if appKind(r.key) == kindCounter {
-				w.merge(k, r.value)
+		require.NoError(t, c.take(func(r *kv.Row) error {
+			w, k := m.Shard.NewWrites(), append(m.Shard.key(kv.TagApp), r.Key...)
+			if appKind(r.Key) == kindCounter {
+				w.merge(k, r.Value)
 			} else {
-				w.set(k, r.value)
+				w.set(k, r.Value)
 			}
 			put(w)
 			return nil
@@ -164,18 +165,18 @@ func TestFormat1RowsAreReadAndThenRewritten(t *testing.T) {
 	chunks := uint64(0)
 	asFormat1(2, func(chunk *Writes) {
 		chunks++
-		m.write(func(w *Writes) { w.set(m.Shard.key(tagOldStage).u64(7).u64(chunks), chunk.Repr()) })
+		m.write(func(w *Writes) { w.set(m.Shard.key(kv.TagOldStage).U64(7).U64(chunks), chunk.Repr()) })
 	})
-	m.write(func(w *Writes) { w.set(m.Shard.key(tagOldPublished).u64(7), nil) })
+	m.write(func(w *Writes) { w.set(m.Shard.key(kv.TagOldPublished).U64(7), nil) })
 	_, err := m.Sums(1, nil)
 	require.ErrorIs(t, err, ErrUpgrading)
 
 	m.lead().compare()
 	m.fill()
 	m.compare()
-	m.runMerger(func(l []Layer) bool { return l[0].tag != tagApp })
+	m.runMerger(func(l []Layer) bool { return l[0].tag != kv.TagApp })
 	m.compare()
-	require.Zero(t, m.count(tagApp)+m.count(tagOldStage)+m.count(tagOldPublished))
+	require.Zero(t, m.count(kv.TagApp)+m.count(kv.TagOldStage)+m.count(kv.TagOldPublished))
 }
 
 func TestMergedLayersAreNotCompacted(t *testing.T) {
@@ -183,12 +184,12 @@ func TestMergedLayersAreNotCompacted(t *testing.T) {
 	m.fill()
 	m.mergeAll()
 	tables := func() []pebble.SSTableInfo {
-		prefix := m.Shard.key(tagMerged)
-		levels, err := m.db.SSTables(pebble.WithKeyRangeFilter(prefix, prefix.end()))
+		prefix := m.Shard.key(kv.TagMerged)
+		levels, err := m.db.SSTables(pebble.WithKeyRangeFilter(prefix, prefix.End()))
 		require.NoError(t, err)
 		return slices.Concat(levels...)
 	}
-	m.write(func(w *Writes) { w.set((m.Shard + 1).key(tagHeader), nil) })
+	m.write(func(w *Writes) { w.set((m.Shard + 1).key(kv.TagHeader), nil) })
 	require.NoError(t, m.db.Flush())
 	require.Len(t, tables(), 1, "another table reaches across it")
 }
@@ -199,12 +200,12 @@ func TestDeletingAShardFlushesFewTables(t *testing.T) {
 		m := newAppModel(newDisk(t, 1)).lead()
 		require.NoError(t, m.db.Flush())
 		before := m.db.Metrics().Levels[0].TablesFlushed
-		span := m.Shard.key(tagMerged)[:2].clip()
-		from := span.tag(1)
+		span := m.Shard.key(kv.TagMerged)[:2].Clip()
+		from := span.Tag(1)
 		if inPieces { // as when a table has ended at a row
-			from = layerID{tagMerged, 7}.prefix(nil, m.Shard).tag(partSummary)
+			from = layerID{kv.TagMerged, 7}.prefix(nil, m.Shard).Tag(partSummary)
 		}
-		require.NoError(t, m.db.DeleteRange(from, span.end(), pebble.NoSync))
+		require.NoError(t, m.db.DeleteRange(from, span.End(), pebble.NoSync))
 		require.NoError(t, m.db.Flush())
 		require.LessOrEqual(t, m.db.Metrics().Levels[0].TablesFlushed-before, uint64(2))
 	}
@@ -213,12 +214,12 @@ func TestDeletingAShardFlushesFewTables(t *testing.T) {
 func TestDeletedLayersTakeNoOtherAlong(t *testing.T) {
 	m := newAppModel(newDisk(t, 1)).lead()
 	m.write(func(w *Writes) {
-		w.deleteLayer(layerID{tagMerged, 1})
-		w.deleteLayer(layerID{tagMerged, 3})
+		w.deleteLayer(layerID{kv.TagMerged, 1})
+		w.deleteLayer(layerID{kv.TagMerged, 3})
 	})
 	require.NoError(t, m.db.Flush())
-	between := layerID{tagMerged, 2}.prefix(nil, m.Shard).tag(partBlock)
-	levels, err := m.db.SSTables(pebble.WithKeyRangeFilter(between, between.end()))
+	between := layerID{kv.TagMerged, 2}.prefix(nil, m.Shard).Tag(partBlock)
+	levels, err := m.db.SSTables(pebble.WithKeyRangeFilter(between, between.End()))
 	require.NoError(t, err)
 	require.Empty(t, slices.Concat(levels...))
 }
@@ -230,7 +231,7 @@ func TestDueMergesBoundLayersAndWrites(t *testing.T) {
 	var stored, written int64
 	most := 0
 	for stored < 8<<30 {
-		l := Layer{layerID: layerID{tag: tagStage}, bytes: int64(32 * min(100+45*math.Exp(2.9*math.Abs(rng.NormFloat64())), 60_000))}
+		l := Layer{layerID: layerID{tag: kv.TagStage}, bytes: int64(32 * min(100+45*math.Exp(2.9*math.Abs(rng.NormFloat64())), 60_000))}
 		p.layers, stored = append(p.layers, l), stored+l.bytes
 		if next := p.choose(due, math.MaxInt64); next.inputs != nil {
 			at := cap(p.layers) - cap(next.inputs)
@@ -246,7 +247,7 @@ func TestDueMergesBoundLayersAndWrites(t *testing.T) {
 func TestADeletionWaitsForNoLongerThanAWeek(t *testing.T) {
 	now := actor.At(time.Now())
 	p := planner{apps: math.MaxUint64, shards: 64, layers: []Layer{
-		{layerID: layerID{tagMerged, 1}, bytes: 1 << 40}, {layerID: layerID{tagMerged, 2}, bytes: 1 << 20, since: now, apps: purgeBit},
+		{layerID: layerID{kv.TagMerged, 1}, bytes: 1 << 40}, {layerID: layerID{kv.TagMerged, 2}, bytes: 1 << 20, since: now, apps: purgeBit},
 	}}
 	p.now = now.Add(RewriteAfter - time.Hour)
 	require.Empty(t, p.choose(rewrite, math.MaxInt64).inputs)

@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // lead is the first 16 bytes of a key, as numbers that order as they do.
@@ -24,24 +27,24 @@ func leadOf(k []byte) lead {
 // The cursors meet in a tournament. Each place holds the loser of its match, so a step replays only the
 // winner's way up, with one comparison a level. Those are of leads, and have no branch to mispredict.
 type mergedCursor struct {
-	*row // valid until the next step
+	*kv.Row // valid until the next step
 
 	r       *AppRows
 	cursors []layerCursor
 	leads   []lead // of each cursor's row, inverted in reverse
 	places  []int  // cursors by number; the winner is first
 	invert  uint64
-	sum     row
+	sum     kv.Row
 }
 
 // ended is the lead of a cursor that has no row. No key starts so, as it would have no app.
 var ended = lead{math.MaxUint64, math.MaxUint64}
 
 // merged takes layers oldest first. There must be one.
-func (r *AppRows) merged(layers []Layer, s span, ahead int) *mergedCursor {
+func (r *AppRows) merged(layers []Layer, s kv.Span, ahead int) *mergedCursor {
 	n := len(layers)
 	m := &mergedCursor{r: r, cursors: r.newCursors(layers), leads: make([]lead, n), places: make([]int, n)}
-	if s.reverse {
+	if s.Reverse {
 		m.invert = math.MaxUint64
 	}
 	winners := make([]int, 2*n)
@@ -60,11 +63,11 @@ func (r *AppRows) merged(layers []Layer, s span, ahead int) *mergedCursor {
 	return m
 }
 
-func (m *mergedCursor) rowOf(i int) *row { return &m.cursors[i].rows[m.cursors[i].at] }
+func (m *mergedCursor) rowOf(i int) *kv.Row { return &m.cursors[i].rows[m.cursors[i].at] }
 
 func (m *mergedCursor) noteLead(i int, hasRow bool) {
 	if m.leads[i] = ended; hasRow {
-		l := leadOf(m.rowOf(i).key)
+		l := leadOf(m.rowOf(i).Key)
 		m.leads[i] = lead{l[0] ^ m.invert, l[1] ^ m.invert}
 	}
 }
@@ -84,14 +87,14 @@ func (m *mergedCursor) breakTie(a, b int) int {
 	if m.leads[a] == ended {
 		return 0
 	}
-	if order := bytes.Compare(m.rowOf(a).key, m.rowOf(b).key); order == 0 && a > b || order != 0 && order < 0 == (m.invert == 0) {
+	if order := bytes.Compare(m.rowOf(a).Key, m.rowOf(b).Key); order == 0 && a > b || order != 0 && order < 0 == (m.invert == 0) {
 		return 1
 	}
 	return 0
 }
 
 // pop returns the winner's row, and moves its cursor on.
-func (m *mergedCursor) pop() *row {
+func (m *mergedCursor) pop() *kv.Row {
 	winner := m.places[0]
 	first := m.rowOf(winner)
 	m.noteLead(winner, m.cursors[winner].next(m.r))
@@ -109,11 +112,11 @@ func (m *mergedCursor) next() bool {
 	if l == ended {
 		return false
 	}
-	m.row = m.pop()
-	for m.leads[m.places[0]] == l && bytes.Equal(m.rowOf(m.places[0]).key, m.key) {
-		if older := m.pop(); appKind(m.key) == kindCounter {
-			m.sum.key, m.sum.value = m.key, binary.AppendVarint(m.sum.value[:0], varint(m.value)+varint(older.value))
-			m.row = &m.sum
+	m.Row = m.pop()
+	for m.leads[m.places[0]] == l && bytes.Equal(m.rowOf(m.places[0]).Key, m.Key) {
+		if older := m.pop(); appKind(m.Key) == kindCounter {
+			m.sum.Key, m.sum.Value = m.Key, binary.AppendVarint(m.sum.Value[:0], codec.Varint(m.Value)+codec.Varint(older.Value))
+			m.Row = &m.sum
 		}
 	}
 	return m.r.err == nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // A merge is due when it makes a layer mergeGrowth times as large as its largest input, so each row is written
@@ -125,7 +126,7 @@ func (p *planner) choose(u urgency, room int64) plan {
 	return widest
 }
 
-func (l *Layer) small() bool { return l.bytes < smallBytes || l.tag == tagOpened }
+func (l *Layer) small() bool { return l.bytes < smallBytes || l.tag == kv.TagOpened }
 
 // gathering returns the widest merge of small layers that is due, and begins with the first of these.
 func (p *planner) gathering(layers []Layer, room int64) (widest plan) {
@@ -173,7 +174,7 @@ func (p *planner) strained() bool {
 // idle counts the first layers that may be merged. Format 1's are rewritten by themselves.
 func (p *planner) idle(layers []Layer) int {
 	layers = layers[:p.upToCut(layers)]
-	if i := slices.IndexFunc(layers, func(l Layer) bool { return p.busy[l.layerID] || l.tag == tagApp }); i >= 0 {
+	if i := slices.IndexFunc(layers, func(l Layer) bool { return p.busy[l.layerID] || l.tag == kv.TagApp }); i >= 0 {
 		return i
 	}
 	return len(layers)
@@ -196,10 +197,10 @@ func (p *planner) toRewrite() []Layer {
 	uncut := p.upToCut(p.layers)
 	for i, l := range p.layers {
 		switch {
-		case l.tag == tagApp || p.hasDropped(l):
+		case l.tag == kv.TagApp || p.hasDropped(l):
 			return p.layers[i : i+1]
 		// A merged layer at the bottom holds no deletions.
-		case (i > 0 || l.tag != tagMerged) && l.since.Add(RewriteAfter) <= p.now,
+		case (i > 0 || l.tag != kv.TagMerged) && l.since.Add(RewriteAfter) <= p.now,
 			l.apps&purgeBit != 0 && (p.pressed || i < uncut && l.since.Add(earned) <= p.now):
 			return p.layers[:min(mostInputs, i+p.upToCut(p.layers[i:]))]
 		}

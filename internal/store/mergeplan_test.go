@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // modelLoad gives a shard stages of real sizes. It returns how often a row is merged, and the mean and the most of its layers.
@@ -17,7 +19,7 @@ func modelLoad(t *testing.T, bytes int64, passing bool) (merges, mean float64, m
 	var id, sum uint64
 	for stored < bytes {
 		id++
-		l := Layer{layerID: layerID{tagStage, id}, bytes: int64(50 * min(45*math.Exp(2.9*math.Abs(rng.NormFloat64())), 60_000))}
+		l := Layer{layerID: layerID{kv.TagStage, id}, bytes: int64(50 * min(45*math.Exp(2.9*math.Abs(rng.NormFloat64())), 60_000))}
 		c.layers, stored, c.passable[l.layerID] = append(c.layers, l), stored+l.bytes, passing && !l.small()
 		if next := c.choose(due, math.MaxInt64); next.inputs != nil {
 			job, at := m.newMerge(c, next), slices.IndexFunc(c.layers, next.inputs[0].is)

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -146,7 +147,7 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 func (m *Merger) reclaim(ctx context.Context) {
 	for syncx.Sleep(ctx, reclaimEvery) {
 		if m.merged.Swap(false) {
-			_ = m.DB.Compact(ctx, []byte{stageSpan >> 8}, []byte{mergedSpan >> 8}, false) // Pebble reports its failures itself.
+			_ = m.DB.Compact(ctx, []byte{kv.StageSpan >> 8}, []byte{kv.MergedSpan >> 8}, false) // Pebble reports its failures itself.
 		}
 	}
 }
@@ -195,9 +196,9 @@ func (c *candidate) read(v View) error {
 	}
 	c.layers, c.cuts = r.list.closed, r.list.cuts
 	if r.list.open == 0 {
-		c.format1 = r.bounded(v.Shard.key(tagApp)).First()
+		c.format1 = r.bounded(v.Shard.key(kv.TagApp)).First()
 	} else {
-		c.format1 = len(c.layers) > 0 && c.layers[0].tag == tagApp
+		c.format1 = len(c.layers) > 0 && c.layers[0].tag == kv.TagApp
 	}
 	if len(c.layers) == 0 {
 		return r.Close()
@@ -294,13 +295,13 @@ func choose(candidates []*candidate, u urgency, room int64) (chosen *candidate, 
 
 func (m *Merger) newMerge(c *candidate, p plan) *merge {
 	for _, l := range c.layers {
-		if l.tag == tagMerged {
+		if l.tag == kv.TagMerged {
 			m.lastID = max(m.lastID, l.id)
 		}
 	}
 	m.lastID++
 	job := &merge{Merger: m, shard: c.shard, replaced: p.inputs}
-	job.output = Layer{layerID: layerID{tagMerged, m.lastID}, since: p.inputs[0].since, last: p.inputs[len(p.inputs)-1].last}
+	job.output = Layer{layerID: layerID{kv.TagMerged, m.lastID}, since: p.inputs[0].since, last: p.inputs[len(p.inputs)-1].last}
 	for _, l := range p.inputs {
 		if c.busy[l.layerID] = true; p.passed[l.layerID] {
 			l.last = 0

@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // mergeRows reads whole layers as one, for a merge: the newest row of each key, and the sum of each counter.
@@ -14,8 +17,8 @@ import (
 // has the first column in which it differs from the key that beat it, and its value there. All that a new row meets
 // on its way up were beaten by the row that it replaces. So the lower code wins, and the loser's stays true.
 type mergeRows struct {
-	row  // valid until the next step
-	kind byte
+	kv.Row // valid until the next step
+	kind   byte
 
 	r      *AppRows
 	inputs []mergeInput
@@ -58,7 +61,7 @@ type mergeInput struct {
 func (r *AppRows) mergeRows(layers []Layer) *mergeRows {
 	n := len(layers)
 	m := &mergeRows{r: r, inputs: make([]mergeInput, n), places: make([]code, n)}
-	m.key = make([]byte, 0, usualKeyBytes)
+	m.Key = make([]byte, 0, usualKeyBytes)
 	winners, cursors := make([]code, 2*n), r.newCursors(layers)
 	for i := range cursors {
 		m.inputs[i].source = &cursors[i]
@@ -100,7 +103,7 @@ func (m *mergeRows) breakTie(a, b code) (winner, loser code) {
 	if a == endedCode {
 		return a, b
 	}
-	aKey, bKey := m.inputs[a&inputMask].key, m.inputs[b&inputMask].key
+	aKey, bKey := m.inputs[a&inputMask].Key, m.inputs[b&inputMask].Key
 	x, y := differ(aKey, bKey, codedColumns-int(a>>columnShift)+1)
 	if loser = max(x|a&inputMask, y|b&inputMask); x == y {
 		loser = a & inputMask
@@ -126,7 +129,7 @@ func (m *mergeRows) step(input code) code {
 		}
 	}
 	in.rows++
-	_, c := differ(m.key, in.key, in.shared/columnBytes)
+	_, c := differ(m.Key, in.Key, in.shared/columnBytes)
 	return c | input
 }
 
@@ -150,19 +153,19 @@ func (m *mergeRows) next() bool {
 		return false
 	}
 	first := &m.inputs[m.places[0]&inputMask]
-	if size := len(first.key); size+8 <= usualKeyBytes && cap(first.key) >= usualKeyBytes {
-		to, from := m.key[:usualKeyBytes], first.key[:usualKeyBytes]
+	if size := len(first.Key); size+8 <= usualKeyBytes && cap(first.Key) >= usualKeyBytes {
+		to, from := m.Key[:usualKeyBytes], first.Key[:usualKeyBytes]
 		copyShort((*short)(to), (*short)(from))
 		copyShort((*short)(to[shortBytes:]), (*short)(from[shortBytes:]))
-		m.key = m.key[:size]
+		m.Key = m.Key[:size]
 	} else {
-		m.key = append(m.key[:0], first.key[:size+8]...)[:size]
+		m.Key = append(m.Key[:0], first.Key[:size+8]...)[:size]
 	}
-	m.value, m.deleted, m.kind = first.value, first.deleted, first.kind
-	for m.replay(); m.places[0] <= inputMask && bytes.Equal(m.inputs[m.places[0]].key, m.key); m.replay() {
+	m.Value, m.Deleted, m.kind = first.Value, first.Deleted, first.kind
+	for m.replay(); m.places[0] <= inputMask && bytes.Equal(m.inputs[m.places[0]].Key, m.Key); m.replay() {
 		if m.kind == kindCounter {
-			m.sum = binary.AppendVarint(m.sum[:0], varint(m.value)+varint(m.inputs[m.places[0]].value))
-			m.value = m.sum
+			m.sum = binary.AppendVarint(m.sum[:0], codec.Varint(m.Value)+codec.Varint(m.inputs[m.places[0]].Value))
+			m.Value = m.sum
 		}
 	}
 	return m.r.err == nil
@@ -183,7 +186,7 @@ func (c *layerCursor) nextBlock(r *AppRows) (block []byte) {
 	if !c.layer.inBlocks() {
 		w := blockWriter{out: *turn(&c.encoded)}
 		for len(w.out) < pageBytes && c.next(r) {
-			w.add(&c.rows[c.at], appKind(c.rows[c.at].key) == kindIndex)
+			w.add(&c.rows[c.at], appKind(c.rows[c.at].Key) == kindIndex)
 		}
 		if c.encoded[0] = w.out; len(w.out) == 0 {
 			return nil

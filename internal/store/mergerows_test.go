@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // Names that differ only in zeros at their end, or past the coded columns, have equal codes.
@@ -31,11 +33,11 @@ func TestAMergeReadsWhatAScanDoes(t *testing.T) {
 		m.lead()
 		r, err := m.OpenAppRows()
 		require.NoError(t, err)
-		want, got := r.merged(r.list.closed, span{}, mostAhead), r.mergeRows(r.list.closed)
+		want, got := r.merged(r.list.closed, kv.Span{}, mostAhead), r.mergeRows(r.list.closed)
 		for want.next() {
 			require.True(t, got.next())
-			require.Equal(t, want.key, got.key)
-			require.Equal(t, want.copy(), got.copy())
+			require.Equal(t, want.Key, got.Key)
+			require.Equal(t, want.CopyValue(), got.CopyValue())
 		}
 		require.False(t, got.next())
 		require.NoError(t, got.checkCounts())
@@ -47,7 +49,7 @@ func TestADamagedPageCausesNoPanic(t *testing.T) {
 	var w pageWriter
 	rows := 0
 	for ; len(w.out) < 2*blockBytes; rows++ {
-		w.add(&row{key: Space{1, uint32(rows % 3)}.index(nil, key{}.u64(uint64(rows)<<20)), value: make([]byte, rows%4)}, true)
+		w.add(&kv.Row{Key: Space{1, uint32(rows % 3)}.index(nil, kv.Key{}.U64(uint64(rows)<<20)), Value: make([]byte, rows%4)}, true)
 	}
 	var r pageReader
 	count := func(page []byte) (n int) {

@@ -20,6 +20,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // image is a closed store's files, by name.
@@ -27,7 +29,7 @@ type image map[string][]byte
 
 const imageValues = 40
 
-func imageKey(i int) key { return Shard(0).key(tagPack).u64(uint64(i)) }
+func imageKey(i int) kv.Key { return Shard(0).key(kv.TagPack).U64(uint64(i)) }
 
 // writtenImage has several tables and blob files, and a manifest with several records.
 func writtenImage(t *testing.T) image {
@@ -201,7 +203,7 @@ func TestABlobFileIsRewrittenUnlessItIsDamaged(t *testing.T) {
 			}
 			require.NoError(t, db.Compact(t.Context(), imageKey(0), imageKey(imageValues), false))
 			time.Sleep(time.Minute + time.Second)
-			require.NoError(t, db.Set(Shard(1).key(tagPack), nil, pebble.NoSync)) // A flush has Pebble look for work.
+			require.NoError(t, db.Set(Shard(1).key(kv.TagPack), nil, pebble.NoSync)) // A flush has Pebble look for work.
 			require.NoError(t, db.Flush())
 			time.Sleep(time.Minute / 2)
 

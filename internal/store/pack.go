@@ -11,6 +11,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // A pack is records in path order, in columns (columns.go) or in rows (packrows.go). Both end with
@@ -44,24 +46,24 @@ func appendStored(dst []byte, e atp.Entry) []byte {
 	return append(append(dst, e.CID.Codec()), e.Record...)
 }
 
-// check refuses a value that is not a stored form.
-func (r row) check() error {
-	if len(r.value) == 0 || r.value[0] == 0 && len(r.value) != 1+len(atp.CID{}) {
-		return fmt.Errorf("%w: record %q", ErrCorrupt, r.key)
+// checkStored refuses a value that is not a stored form.
+func checkStored(r kv.Row) error {
+	if len(r.Value) == 0 || r.Value[0] == 0 && len(r.Value) != 1+len(atp.CID{}) {
+		return fmt.Errorf("%w: record %q", ErrCorrupt, r.Key)
 	}
 	return nil
 }
 
-func (r row) entry() (atp.Entry, error) {
-	e := atp.Entry{Path: string(r.key)}
-	err := r.check()
+func entryOf(r kv.Row) (atp.Entry, error) {
+	e := atp.Entry{Path: string(r.Key)}
+	err := checkStored(r)
 	switch {
 	case err != nil:
-	case r.value[0] == 0:
-		e.CID = atp.CID(r.value[1:])
+	case r.Value[0] == 0:
+		e.CID = atp.CID(r.Value[1:])
 	default:
-		e.Record = r.value[1:]
-		e.CID = atp.SumCID(r.value[0], e.Record)
+		e.Record = r.Value[1:]
+		e.CID = atp.SumCID(r.Value[0], e.Record)
 	}
 	return e, err
 }
@@ -130,7 +132,7 @@ func (p *Packer) Flush(w *Writes) {
 		return
 	}
 	p.scratch = p.compress(p.writer.finish(p.scratch[:0]))
-	w.set(append(w.Shard.key(tagPack).u64(p.copy), p.last...), p.scratch)
+	w.set(append(w.Shard.key(kv.TagPack).U64(p.copy), p.last...), p.scratch)
 	p.reset()
 }
 
@@ -161,7 +163,7 @@ type packReader interface {
 // packText is the part of a reader that all layouts have.
 type packText struct {
 	raw, path []byte
-	text      codec // what is left of raw
+	text      codec.Codec // what is left of raw
 }
 
 // decompress undoes Packer.compress.
@@ -173,13 +175,13 @@ func (t *packText) decompress(compressed []byte) (err error) {
 	} else {
 		t.raw, err = s2.Decode(t.raw, block)
 	}
-	t.text, t.path = codec{in: t.raw, failed: len(t.raw) == 0}, t.path[:0]
+	t.text, t.path = codec.Codec{In: t.raw, Failed: len(t.raw) == 0}, t.path[:0]
 	return err
 }
 
 func (t *packText) readPath() {
-	shared, suffix := t.text.readUint(), t.text.readBytes()
-	if t.text.failed = t.text.failed || shared > uint64(len(t.path)); !t.text.failed {
+	shared, suffix := t.text.ReadUint(), t.text.ReadBytes()
+	if t.text.Failed = t.text.Failed || shared > uint64(len(t.path)); !t.text.Failed {
 		t.path = append(t.path[:shared], suffix...)
 	}
 }
@@ -201,14 +203,14 @@ func readPack(pack []byte, fn func(r packReader, size int)) error {
 	return nil
 }
 
-func decodePack(pack []byte) (rows []row, err error) {
+func decodePack(pack []byte) (rows []kv.Row, err error) {
 	err = readPack(pack, func(r packReader, size int) {
-		rows = make([]row, 0, size/180+1)
+		rows = make([]kv.Row, 0, size/180+1)
 		paths, values := make([]byte, 0, size/5), make([]byte, 0, size)
 		for path, ok := r.next(); ok; path, ok = r.next() {
 			start, at := len(paths), len(values)
 			paths, values = append(paths, path...), r.value(values, true)
-			rows = append(rows, row{key: paths[start:], value: values[at:len(values):len(values)]})
+			rows = append(rows, kv.Row{Key: paths[start:], Value: values[at:len(values):len(values)]})
 		}
 	})
 	if err != nil {
@@ -219,13 +221,13 @@ func decodePack(pack []byte) (rows []row, err error) {
 
 // onlyPath is decodePack for a reader that wants nothing past one path. It yields
 // the first record that is not before it.
-func onlyPath(path []byte) func([]byte) ([]row, error) {
-	return func(pack []byte) (rows []row, err error) {
+func onlyPath(path []byte) func([]byte) ([]kv.Row, error) {
+	return func(pack []byte) (rows []kv.Row, err error) {
 		err = readPack(pack, func(r packReader, _ int) {
 			for at, ok := r.next(); ok; at, ok = r.next() {
 				found := bytes.Compare(at, path) >= 0
 				if value := r.value(nil, found); found {
-					rows = []row{{key: bytes.Clone(at), value: value}}
+					rows = []kv.Row{{Key: bytes.Clone(at), Value: value}}
 					return
 				}
 			}

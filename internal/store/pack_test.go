@@ -10,34 +10,35 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
-func packAll(t testing.TB, rows []row, v int) (packs [][]byte) {
+func packAll(t testing.TB, rows []kv.Row, v int) (packs [][]byte) {
 	w, p := Shard(0).NewWrites(), NewPacker(1, v)
 	defer p.Close()
 	for _, r := range rows {
-		p.add(w, r.key, r.value)
+		p.add(w, r.Key, r.Value)
 	}
 	p.Flush(w)
-	require.NoError(t, eachRow(w.Repr(), func(r row) { packs = append(packs, r.value) }))
+	require.NoError(t, kv.EachRow(w.Repr(), func(r kv.Row) { packs = append(packs, r.Value) }))
 	return packs
 }
 
 // requireBack reads the rows all at once, and each by itself.
-func requireBack(t testing.TB, rows []row) {
-	slices.SortStableFunc(rows, func(a, b row) int { return bytes.Compare(a.key, b.key) })
-	rows = slices.CompactFunc(rows, func(a, b row) bool { return bytes.Equal(a.key, b.key) })
-	same := func(a, b row) bool { return bytes.Equal(a.key, b.key) && bytes.Equal(a.value, b.value) }
+func requireBack(t testing.TB, rows []kv.Row) {
+	slices.SortStableFunc(rows, func(a, b kv.Row) int { return bytes.Compare(a.Key, b.Key) })
+	rows = slices.CompactFunc(rows, func(a, b kv.Row) bool { return bytes.Equal(a.Key, b.Key) })
+	same := func(a, b kv.Row) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }
 	for v := version.Oldest; v <= version.Newest; v++ {
-		var all []row
+		var all []kv.Row
 		for _, pack := range packAll(t, rows, v) {
 			got, err := decodePack(pack)
 			require.NoError(t, err)
 			all = append(all, got...)
 			for i, r := range got {
-				if alone, err := onlyPath(r.key)(pack); err != nil || !slices.EqualFunc(got[i:i+1], alone, same) {
-					t.Fatalf("version %d: %q reads as %v by itself: %v", v, r.key, alone, err)
+				if alone, err := onlyPath(r.Key)(pack); err != nil || !slices.EqualFunc(got[i:i+1], alone, same) {
+					t.Fatalf("version %d: %q reads as %v by itself: %v", v, r.Key, alone, err)
 				}
 			}
 		}
@@ -56,11 +57,11 @@ var recordPieces = []string{
 }
 
 // randomRows makes most records from an earlier one by changing a byte, so that a known shape is often nearly right.
-func randomRows(rng *rand.Rand) (rows []row) {
+func randomRows(rng *rand.Rand) (rows []kv.Row) {
 	for range 1 + rng.IntN(30) {
 		var value []byte
 		if len(rows) > 0 && rng.IntN(4) > 0 {
-			value = bytes.Clone(rows[rng.IntN(len(rows))].value)
+			value = bytes.Clone(rows[rng.IntN(len(rows))].Value)
 			value[rng.IntN(len(value))] = "0123469abhijkz:/\xff"[rng.IntN(17)]
 		} else {
 			for range 1 + rng.IntN(8) {
@@ -68,7 +69,7 @@ func randomRows(rng *rand.Rand) (rows []row) {
 			}
 		}
 		key := []string{"self", "2222222222222", atp.Rev(rng.Uint64()).String(), atp.Rev(1<<60 + rng.Uint64N(1<<20)<<9).String()}[min(rng.IntN(8), 3)]
-		rows = append(rows, row{key: []byte([]string{"", "a.b/", "a.c/"}[rng.IntN(3)] + key), value: value})
+		rows = append(rows, kv.Row{Key: []byte([]string{"", "a.b/", "a.c/"}[rng.IntN(3)] + key), Value: value})
 	}
 	return rows
 }
@@ -78,11 +79,11 @@ func TestPackedRecordsComeBackByteForByte(t *testing.T) {
 	for range 3000 {
 		requireBack(t, randomRows(rng))
 	}
-	var many []row
+	var many []kv.Row
 	for range 100 {
 		many = append(many, randomRows(rng)...)
 	}
-	requireBack(t, append(many, row{key: []byte("a.b/large"), value: []byte(strings.Repeat(strings.Join(recordPieces, ""), 2000))}))
+	requireBack(t, append(many, kv.Row{Key: []byte("a.b/large"), Value: []byte(strings.Repeat(strings.Join(recordPieces, ""), 2000))}))
 }
 
 func FuzzPackedRecordsComeBack(f *testing.F) {
@@ -90,9 +91,9 @@ func FuzzPackedRecordsComeBack(f *testing.F) {
 		f.Add([]byte("a/3l3qo2vutsw2b|" + piece + piece + "|a/3l3qo2vutsw2c|" + piece + piece + "|b|" + piece))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
-		var rows []row
+		var rows []kv.Row
 		for pair := range slices.Chunk(bytes.Split(text, []byte("|")), 2) {
-			rows = append(rows, row{key: pair[0], value: append([]byte{atp.CodecCBOR}, pair[len(pair)-1]...)})
+			rows = append(rows, kv.Row{Key: pair[0], Value: append([]byte{atp.CodecCBOR}, pair[len(pair)-1]...)})
 		}
 		requireBack(t, rows)
 	})
@@ -106,7 +107,7 @@ func FuzzADamagedPackCausesNoPanic(f *testing.F) {
 		f.Add(pack[:len(pack)-rng.IntN(2)*rng.IntN(len(pack))])
 	}
 	f.Fuzz(func(t *testing.T, pack []byte) {
-		for _, read := range []func([]byte) ([]row, error){decodePack, onlyPath([]byte("a.c/"))} {
+		for _, read := range []func([]byte) ([]kv.Row, error){decodePack, onlyPath([]byte("a.c/"))} {
 			if _, err := read(pack); err != nil {
 				require.ErrorIs(t, err, ErrCorrupt)
 			}

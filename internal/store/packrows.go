@@ -1,6 +1,10 @@
 package store
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+)
 
 // A pack in rows is the layout up to version 4. It starts with the bits that were lifted out of its
 // records, after their length. Its text has each record's path, and its stored form as lift leaves it.
@@ -22,20 +26,20 @@ func (w *rowWriter) finish(dst []byte) (start, text []byte) {
 
 type rowReader struct {
 	packText
-	bits codec
+	bits codec.Codec
 }
 
 func (r *rowReader) open(pack []byte) (size int, err error) {
-	in := codec{in: pack}
-	r.bits = codec{in: in.readBytes()}
-	err = r.decompress(in.in)
-	return len(r.raw) + len(r.bits.in)/5*8, err
+	in := codec.Codec{In: pack}
+	r.bits = codec.Codec{In: in.ReadBytes()}
+	err = r.decompress(in.In)
+	return len(r.raw) + len(r.bits.In)/5*8, err
 }
 
-func (r *rowReader) failed() bool { return r.text.failed || r.bits.failed }
+func (r *rowReader) failed() bool { return r.text.Failed || r.bits.Failed }
 
 func (r *rowReader) next() ([]byte, bool) {
-	if len(r.text.in) == 0 {
+	if len(r.text.In) == 0 {
 		return nil, false
 	}
 	r.readPath()

@@ -1,5 +1,7 @@
 package store
 
+import "github.com/larkfeed/atmirror/internal/store/internal/kv"
+
 // Pending is one repo's writes that may not have reached the store. A nil one is empty.
 //
 // Most are never searched, so each is indexed only when a later change needs an earlier value.
@@ -11,7 +13,7 @@ type Pending struct {
 
 // pendingRow is the last write to a key.
 type pendingRow struct {
-	row
+	kv.Row
 	by *Writes
 }
 
@@ -29,25 +31,25 @@ func (p *Pending) DropOldest() {
 		p.rows = nil
 		return
 	}
-	must(eachRow(oldest.Repr(), func(r row) {
-		if p.rows[string(r.key)].by == oldest {
-			delete(p.rows, string(r.key))
+	must(kv.EachRow(oldest.Repr(), func(r kv.Row) {
+		if p.rows[string(r.Key)].by == oldest {
+			delete(p.rows, string(r.Key))
 		}
 	}))
 }
 
 // find returns the last write to k.
-func (p *Pending) find(k []byte) (last row, found bool) {
+func (p *Pending) find(k []byte) (last kv.Row, found bool) {
 	if p == nil {
-		return row{}, false
+		return kv.Row{}, false
 	}
 	for ; p.indexed < len(p.writes); p.indexed++ {
 		if p.rows == nil {
 			p.rows = map[string]pendingRow{}
 		}
 		w := p.writes[p.indexed]
-		must(eachRow(w.Repr(), func(r row) { p.rows[string(r.key)] = pendingRow{r, w} }))
+		must(kv.EachRow(w.Repr(), func(r kv.Row) { p.rows[string(r.Key)] = pendingRow{r, w} }))
 	}
 	written, found := p.rows[string(k)]
-	return written.row, found
+	return written.Row, found
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 func pendingOf(writes ...*Writes) *Pending { return &Pending{writes: writes} }
@@ -26,17 +28,17 @@ func TestPendingFindsTheLastWriteThatItStillHas(t *testing.T) {
 		case n < 4 && len(p.writes) > 0:
 			p.DropOldest()
 		default:
-			k, want := anyKey(), row{}
+			k, want := anyKey(), kv.Row{}
 			for _, w := range p.writes {
-				must(eachRow(w.Repr(), func(r row) {
-					if string(r.key) == string(k) {
+				must(kv.EachRow(w.Repr(), func(r kv.Row) {
+					if string(r.Key) == string(k) {
 						want = r
 					}
 				}))
 			}
 			have, found := p.find(k)
 			require.Equal(t, want, have)
-			require.Equal(t, want.key != nil, found)
+			require.Equal(t, want.Key != nil, found)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/internal/version/pintest"
 )
@@ -17,7 +18,7 @@ func TestPins(t *testing.T) {
 	pinRows := func(name string, write func(*Writes)) {
 		w := Shard(1).NewWrites()
 		write(w)
-		require.NoError(t, eachRow(w.Repr(), func(r row) { pins.Add(name, fmt.Sprintf("%x = %x.", r.key, r.value)) }))
+		require.NoError(t, kv.EachRow(w.Repr(), func(r kv.Row) { pins.Add(name, fmt.Sprintf("%x = %x.", r.Key, r.Value)) }))
 	}
 	for v := version.Oldest; v <= version.Newest; v++ {
 		pinRows(fmt.Sprint("pack-", v), func(w *Writes) {
@@ -45,7 +46,7 @@ func TestPins(t *testing.T) {
 			}
 			_, err := d.Finish(true)
 			require.NoError(t, err)
-			s := Stack{open: Layer{layerID: layerID{tagOpened, 5}}, mark: [leadMarkLen]byte{6}, repos: map[uint32]bool{}}
+			s := Stack{open: Layer{layerID: layerID{kv.TagOpened, 5}}, mark: [leadMarkLen]byte{6}, repos: map[uint32]bool{}}
 			s.known.setHead(layerHead{open: s.open.id})
 			s.Add(w, change, 3, 1)
 		})

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/memdisk"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // The disk is copied before each sync of a store that opens, merges twice and flushes.
@@ -57,7 +58,7 @@ func TestPowerLossAtEachSyncOfAMerge(t *testing.T) {
 			after.compare()
 			after.lead().mergeAll()
 			after.compare()
-			require.Zero(t, after.count(tagStage)+after.count(tagOpened))
+			require.Zero(t, after.count(kv.TagStage)+after.count(kv.TagOpened))
 		})
 	}
 }

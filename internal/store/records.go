@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // A copy of a repo is its packs, with a row on top for each path that has
@@ -17,16 +18,16 @@ func (w *Writes) PutOp(copyID uint64, op atp.Op) {
 		e := atp.Entry{CID: op.CID, Record: op.Record}
 		value = appendStored(make([]byte, 0, storedLen(e)), e)
 	}
-	w.set(w.Shard.key(tagRow).u64(copyID).str(op.Path), value)
+	w.set(w.Shard.key(kv.TagRow).U64(copyID).Str(op.Path), value)
 }
 
 // copyTags start the keys that belong to a copy.
-var copyTags = []byte{tagPack, tagRow, tagFolded}
+var copyTags = []byte{kv.TagPack, kv.TagRow, kv.TagFolded}
 
 // DeleteCopy removes a copy that v shows in full.
 func (w *Writes) DeleteCopy(v View, copyID uint64) error {
 	for _, tag := range copyTags {
-		if err := w.deletePrefix(v, w.Shard.key(tag).u64(copyID)); err != nil {
+		if err := w.deletePrefix(v, w.Shard.key(tag).U64(copyID)); err != nil {
 			return err
 		}
 	}
@@ -35,22 +36,22 @@ func (w *Writes) DeleteCopy(v View, copyID uint64) error {
 
 // Record returns the record at path, or the zero Entry.
 func (v View) Record(copyID uint64, path string, pending *Pending) (_ atp.Entry, err error) {
-	k := v.Shard.key(tagRow).u64(copyID).str(path)
+	k := v.Shard.key(kv.TagRow).U64(copyID).Str(path)
 	r, found := pending.find(k)
 	// Only a fold removes a row, and the store has its value before and after.
-	if !found || r.deleted {
-		r.value, err = v.copyOf(k)
-		found = r.value != nil
+	if !found || r.Deleted {
+		r.Value, err = v.copyOf(k)
+		found = r.Value != nil
 	}
 	if !found && err == nil {
 		rd := reading{view: v}
-		r, _ = rd.chunks(v.Shard.key(tagPack).u64(copyID), span{lo: []byte(path), hi: after(path)}, onlyPath([]byte(path)))()
+		r, _ = rd.chunks(v.Shard.key(kv.TagPack).U64(copyID), kv.Span{Lo: []byte(path), Hi: kv.After(path)}, onlyPath([]byte(path)))()
 		err = rd.close()
 	}
-	if err != nil || len(r.value) == 0 {
+	if err != nil || len(r.Value) == 0 {
 		return atp.Entry{}, err
 	}
-	return row{key: []byte(path), value: r.value}.entry()
+	return entryOf(kv.Row{Key: []byte(path), Value: r.Value})
 }
 
 // Records reads the paths from lo up to but not including hi, where "" is no
@@ -60,37 +61,37 @@ func (v View) Records(copyID uint64, lo, hi string, reverse bool) iter.Seq2[atp.
 }
 
 // recordRows is Records before their CIDs are computed.
-func (v View) recordRows(copyID uint64, lo, hi string, reverse bool) iter.Seq2[row, error] {
-	s := span{lo: []byte(lo), reverse: reverse}
+func (v View) recordRows(copyID uint64, lo, hi string, reverse bool) iter.Seq2[kv.Row, error] {
+	s := kv.Span{Lo: []byte(lo), Reverse: reverse}
 	if hi != "" {
-		s.hi = []byte(hi)
+		s.Hi = []byte(hi)
 	}
-	return func(yield func(row, error) bool) {
+	return func(yield func(kv.Row, error) bool) {
 		if copyID == 0 || hi != "" && lo >= hi {
 			return
 		}
 		rd := reading{view: v}
 		defer rd.close() // Checked below, unless the caller has stopped.
 		next := overlay(
-			rd.chunks(v.Shard.key(tagPack).u64(copyID), s, decodePack),
-			rd.rows(v.Shard.key(tagRow).u64(copyID), s), reverse)
+			rd.chunks(v.Shard.key(kv.TagPack).U64(copyID), s, decodePack),
+			rd.rows(v.Shard.key(kv.TagRow).U64(copyID), s), reverse)
 		for r, ok := next(); ok && rd.err == nil; r, ok = next() {
-			if len(r.value) > 0 && !yield(r, nil) {
+			if len(r.Value) > 0 && !yield(r, nil) {
 				return
 			}
 		}
 		if err := rd.close(); err != nil {
-			yield(row{}, err)
+			yield(kv.Row{}, err)
 		}
 	}
 }
 
-func entries(rows iter.Seq2[row, error]) iter.Seq2[atp.Entry, error] {
+func entries(rows iter.Seq2[kv.Row, error]) iter.Seq2[atp.Entry, error] {
 	return func(yield func(atp.Entry, error) bool) {
 		for r, err := range rows {
 			var e atp.Entry
 			if err == nil {
-				e, err = r.entry()
+				e, err = entryOf(r)
 			}
 			if !yield(e, err) || err != nil {
 				return

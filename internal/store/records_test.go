@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 	"github.com/larkfeed/atmirror/internal/version"
@@ -137,14 +138,14 @@ func TestRecordsAgreeWithAMapThroughFolds(t *testing.T) {
 				pending = append(pending, d.edit(m, d.rng.IntN(busy), rewritten))
 				for _, w := range pending {
 					for _, r := range step.rows[:min(len(step.rows), 10)] {
-						d.lookUp(m, pendingOf(pending...), string(r.key), d.path())
+						d.lookUp(m, pendingOf(pending...), string(r.Key), d.path())
 					}
 					d.apply(w)
 				}
 				d.compare(m)
 				from, more = step.Next, step.Next != ""
 			}
-			require.LessOrEqual(t, d.count(tagRow), len(rewritten))
+			require.LessOrEqual(t, d.count(kv.TagRow), len(rewritten))
 		}
 		for range 3 {
 			d.apply(d.edit(m, d.rng.IntN(2000), map[string]bool{}))
@@ -152,11 +153,11 @@ func TestRecordsAgreeWithAMapThroughFolds(t *testing.T) {
 			fold(60)
 		}
 		fold(1)
-		require.Zero(t, d.count(tagRow))
+		require.Zero(t, d.count(kv.TagRow))
 
 		d.apply(d.edit(m, []int{10, 2000}[d.rng.IntN(2)], map[string]bool{}))
 		d.write(func(w *Writes) { require.NoError(t, w.DeleteCopy(d.View, testCopy)) })
-		require.Equal(t, []int{2, 0}, []int{d.count(tagPack), d.count(tagRow)})
+		require.Equal(t, []int{2, 0}, []int{d.count(kv.TagPack), d.count(kv.TagRow)})
 	})
 }
 
@@ -171,7 +172,7 @@ func TestACopyStaysWholeWhileFoldsChangeItsPacksVersion(t *testing.T) {
 				d.compare(m)
 				from = step.Next
 			}
-			require.NoError(t, d.scanValues(d.Shard.key(tagPack).u64(testCopy), nil, func(_, pack []byte) error {
+			require.NoError(t, d.scanValues(d.Shard.key(kv.TagPack).U64(testCopy), nil, func(_, pack []byte) error {
 				_, since := new(packReaders).of(pack)
 				versions = append(versions, since)
 				return nil
@@ -212,7 +213,7 @@ func TestAFoldOfManyRowsComesInBoundedSteps(t *testing.T) {
 		})
 		from = step.Next
 	}
-	require.Zero(t, d.count(tagRow))
+	require.Zero(t, d.count(kv.TagRow))
 	d.compare(m)
 }
 
@@ -227,8 +228,8 @@ func TestCheckFindsEveryKindOfWrongCopy(t *testing.T) {
 	row := func(op atp.Op) func(*disk, *Writes, *actor.State) {
 		return func(_ *disk, w *Writes, _ *actor.State) { w.PutOp(testCopy, op) }
 	}
-	firstPack := func(d *disk) key {
-		prefix := d.Shard.key(tagPack).u64(testCopy)
+	firstPack := func(d *disk) kv.Key {
+		prefix := d.Shard.key(kv.TagPack).U64(testCopy)
 		end, _, err := d.first(prefix, nil)
 		require.NoError(t, err)
 		return append(prefix, end...)
@@ -238,7 +239,7 @@ func TestCheckFindsEveryKindOfWrongCopy(t *testing.T) {
 		"added":   row(atp.Op{Action: atp.Create, Path: "app.test.b/1", CID: entries[8].CID, Record: entries[8].Record}),
 		"removed": row(atp.Op{Action: atp.Delete, Path: entries[399].Path}),
 		"garbled row": func(d *disk, w *Writes, _ *actor.State) {
-			w.set(d.Shard.key(tagRow).u64(testCopy).str(entries[7].Path), []byte{0, 1})
+			w.set(d.Shard.key(kv.TagRow).U64(testCopy).Str(entries[7].Path), []byte{0, 1})
 		},
 		"garbled pack": func(d *disk, w *Writes, _ *actor.State) { w.set(firstPack(d), []byte("noise")) },
 		"lost pack":    func(d *disk, w *Writes, _ *actor.State) { w.delete(firstPack(d)) },

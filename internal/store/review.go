@@ -1,6 +1,10 @@
 package store
 
-import "github.com/fxamacker/cbor/v2"
+import (
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+)
 
 // Reviews is how a shard stands with its relays' takedowns. Format 2 had keys 1 to 4, for one review of all relays.
 type Reviews struct {
@@ -18,7 +22,7 @@ type Review struct {
 }
 
 // It lies beside the header, which is written far more often.
-func (s Shard) reviewKey() key { return s.key(tagHeader).tag('r') }
+func (s Shard) reviewKey() kv.Key { return s.key(kv.TagHeader).Tag('r') }
 
 // Reviews returns the zero value if none is stored.
 func (v View) Reviews() (r Reviews, err error) {

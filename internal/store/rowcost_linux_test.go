@@ -17,6 +17,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -46,7 +47,7 @@ func letters(b []byte) string { return strings.ToLower(base32.StdEncoding.Encode
 
 // states returns a repo's before anything, after the directory's entry, after its listing, and once it is loaded.
 func (m *rowModel) states(repo int) (did string, s [4]actor.State) {
-	sum := sha256.Sum256(key(nil).u64(uint64(repo)))
+	sum := sha256.Sum256(kv.Key(nil).U64(uint64(repo)))
 	did, s[0] = "did:plc:"+letters(sum[:15]), NewState()
 	s[1] = s[0]
 	s[1].ID, s[1].Key, s[1].Handle = uint32(repo+1), verify.Key("\x01\x02"+string(sum[:])), letters(sum[16:21])+".host.example"
@@ -102,7 +103,7 @@ func BenchmarkRowsAtDepth(b *testing.B) {
 			did, s := m.states(repo)
 			w.PutState(did, &s[2], &s[3])
 			if records := []int{0, 0, 0, 1, 2, 3, 6, 14, 20, 20}[m.noise.Uint64()%10]; records > 0 {
-				w.set(w.Shard.key(tagPack).u64(s[3].Copy).str("app.bsky.graph.follow/"+s[3].Rev.String()), m.random(150+100*records))
+				w.set(w.Shard.key(kv.TagPack).U64(s[3].Copy).Str("app.bsky.graph.follow/"+s[3].Rev.String()), m.random(150+100*records))
 			}
 			w.PutLoad(Load{Number: s[3].ID, DID: did})
 			w.PutChange(m.position, append(m.random(20), did+s[3].Handle+s[3].Host...))
@@ -121,7 +122,7 @@ func BenchmarkRowsAtDepth(b *testing.B) {
 			w.PutChange(m.position, append(m.random(28), did+s[3].Handle+s[3].Host+op.Path+string(op.Record)...))
 			// Folds add packs, and the log is trimmed in steps.
 			if ofShard := commit / *modelShards; ofShard%200 == 0 {
-				w.set(w.Shard.key(tagPack).u64(s[3].Copy).str(op.Path), m.random(200*80))
+				w.set(w.Shard.key(kv.TagPack).U64(s[3].Copy).Str(op.Path), m.random(200*80))
 			} else if ofShard%1000 == 1 {
 				_, err := w.TrimChanges(View{w.Shard, db}, 0, m.position-min(m.position, uint64(*modelCommits/4*meanStep)))
 				must(err)

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // A salvage copies a replica whose only damage is in packs as any backup does. Of another it makes a sound shard that knows less:
@@ -28,13 +29,13 @@ import (
 //
 // Its rows are not in order, so it cannot be a base.
 var (
-	unsavedTags  = []byte{tagBackupNote, tagBackup, tagFolded, tagDropped, tagAside}
-	derivedTags  = []byte{tagTally, tagIdentity, tagHostRepo, tagOwner, tagTimer, tagTroubled, tagWanted, tagExclusion}
-	repoTags     = []byte{tagState, tagPack, tagRow, tagInbox, tagLoad}
-	layerTags    = []byte{tagApp, tagLayers, tagOpened, tagStage, tagMerged}
-	appTags      = slices.Concat(layerTags, []byte{tagAppInfo, tagRetired, tagIntent, tagLog, tagOldPublished, tagOldStage})
-	logTags      = []byte{tagFork, tagChange, tagErasure, tagChangeRun}
-	consumerTags = []byte{tagConsumer, tagAck, tagMark}
+	unsavedTags  = []byte{kv.TagBackupNote, kv.TagBackup, kv.TagFolded, kv.TagDropped, kv.TagAside}
+	derivedTags  = []byte{kv.TagTally, kv.TagIdentity, kv.TagHostRepo, kv.TagOwner, kv.TagTimer, kv.TagTroubled, kv.TagWanted, kv.TagExclusion}
+	repoTags     = []byte{kv.TagState, kv.TagPack, kv.TagRow, kv.TagInbox, kv.TagLoad}
+	layerTags    = []byte{kv.TagApp, kv.TagLayers, kv.TagOpened, kv.TagStage, kv.TagMerged}
+	appTags      = slices.Concat(layerTags, []byte{kv.TagAppInfo, kv.TagRetired, kv.TagIntent, kv.TagLog, kv.TagOldPublished, kv.TagOldStage})
+	logTags      = []byte{kv.TagFork, kv.TagChange, kv.TagErasure, kv.TagChangeRun}
+	consumerTags = []byte{kv.TagConsumer, kv.TagAck, kv.TagMark}
 )
 
 // LosesApps reports whether a salvage must do without the apps' rows.
@@ -46,10 +47,12 @@ func (s *Survey) LosesLog() bool {
 }
 
 // losesBoth covers the runs, which the two logs share.
-func (s *Survey) losesBoth() bool { return len(s.Holes) > 0 || s.lacks(tagRun, tagChangeRun, tagAside) }
+func (s *Survey) losesBoth() bool {
+	return len(s.Holes) > 0 || s.lacks(kv.TagRun, kv.TagChangeRun, kv.TagAside)
+}
 
 // LosesExclusions reports whether an order about an account may be in no readable row.
-func (s *Survey) LosesExclusions() bool { return len(s.Holes) > 0 && s.lacks(tagExclusion) }
+func (s *Survey) LosesExclusions() bool { return len(s.Holes) > 0 && s.lacks(kv.TagExclusion) }
 
 // Salvage is a plan to save what a survey has found readable. Any other damage fails it.
 type Salvage struct {
@@ -73,7 +76,7 @@ func (s *Salvage) Write(ctx context.Context, v View, scan ScanFunc, put func([]b
 		w.out.fail(b.planLayers())
 	}
 	w.out.fail(b.encodeNote())
-	w.out.add(v.Shard.key(tagBackupNote), b.noteRow)
+	w.out.add(v.Shard.key(kv.TagBackupNote), b.noteRow)
 	w.beginHeader()
 	w.writeRepos(ctx)
 	w.writeOtherRows()
@@ -144,7 +147,7 @@ func (w *salvager) writeRepos(ctx context.Context) {
 
 // keepRange takes no step past the last DID, since that would read the damage.
 func (w *salvager) keepRange(ctx context.Context, first, last string) {
-	w.out.fail(w.v.scanValues(w.v.Shard.key(tagState), []byte(first), func(did, value []byte) error {
+	w.out.fail(w.v.scanValues(w.v.Shard.key(kv.TagState), []byte(first), func(did, value []byte) error {
 		r := &actor.Repo{DID: string(did)}
 		w.out.fail(decodeState(value, &r.State))
 		w.keep(ctx, r)
@@ -157,15 +160,15 @@ func (w *salvager) keep(ctx context.Context, r *actor.Repo) {
 	s := w.v.Shard
 	if r.Copy != 0 {
 		w.b.note.copies.Add(r.Copy)
-		if !w.copyAll(ctx, s.key(tagRow).u64(r.Copy), w.Copies[r.Copy] != "") {
+		if !w.copyAll(ctx, s.key(kv.TagRow).U64(r.Copy), w.Copies[r.Copy] != "") {
 			r.FoundDamaged("a salvage could not read its latest records") // Its packs alone would give older ones.
 		}
 	}
-	if r.Inbox > 0 && !w.copyAll(ctx, s.key(tagInbox).u32(r.ID), w.lacks(tagInbox)) {
+	if r.Inbox > 0 && !w.copyAll(ctx, s.key(kv.TagInbox).U32(r.ID), w.lacks(kv.TagInbox)) {
 		r.Inbox, r.InboxBytes = 0, 0 // The sweep after the restore finds it behind.
 	}
 	if number := r.InLog.Load; number != 0 {
-		k := s.key(tagLoad).u32(number)
+		k := s.key(kv.TagLoad).U32(number)
 		if _, err := w.v.get(k, func(value []byte) error { w.out.add(k, value); return nil }); IsDamage(err) {
 			w.out.PutLoad(Load{Number: number, DID: r.DID, Returned: true})
 		} else {
@@ -176,7 +179,7 @@ func (w *salvager) keep(ctx context.Context, r *actor.Repo) {
 }
 
 // copyAll writes the rows under a prefix. If they may be damaged and are, it writes none, and returns false.
-func (w *salvager) copyAll(ctx context.Context, prefix key, mayBeDamaged bool) bool {
+func (w *salvager) copyAll(ctx context.Context, prefix kv.Key, mayBeDamaged bool) bool {
 	if mayBeDamaged && IsDamage(w.v.readAll(ctx, prefix)) {
 		return false
 	}
@@ -214,7 +217,7 @@ func (w *salvager) putState(r *actor.Repo) {
 
 func (w *salvager) writeOtherRows() {
 	s := w.v.Shard
-	skipped := slices.Concat(w.Tags, unsavedTags, derivedTags, repoTags, layerTags, []byte{tagHeader, tagRun})
+	skipped := slices.Concat(w.Tags, unsavedTags, derivedTags, repoTags, layerTags, []byte{kv.TagHeader, kv.TagRun})
 	if w.LosesApps() {
 		skipped = append(skipped, appTags...)
 	} else {
@@ -227,9 +230,9 @@ func (w *salvager) writeOtherRows() {
 		skipped = append(skipped, consumerTags...)
 		w.writeLapsedConsumers()
 	}
-	for tag := byte(tagBackupNote); tag < math.MaxUint8 && !w.Headless; tag++ {
+	for tag := byte(kv.TagBackupNote); tag < math.MaxUint8 && !w.Headless; tag++ {
 		if !slices.Contains(skipped, tag) {
-			w.out.each(s.key(tag), s.key(tag).end(), w.out.add)
+			w.out.each(s.key(tag), s.key(tag).End(), w.out.add)
 		}
 	}
 	if !w.losesBoth() {
@@ -241,21 +244,21 @@ func (w *salvager) writeOtherRows() {
 			w.out.add(s.excluded(Excluded{UnsettledHost, host}), nil)
 		}
 	}
-	if unsettled := s.excluded(Excluded{In: UnsettledHost}); !w.lacks(tagExclusion) {
-		w.out.each(unsettled, unsettled.end(), w.out.add)
+	if unsettled := s.excluded(Excluded{In: UnsettledHost}); !w.lacks(kv.TagExclusion) {
+		w.out.each(unsettled, unsettled.End(), w.out.add)
 	}
 }
 
 // writeRuns keeps those of the logs that are kept.
 func (w *salvager) writeRuns() {
-	ofChanges, runs := roaring64.New(), w.v.Shard.key(tagRun)
-	w.out.fail(w.v.scanValues(w.v.Shard.key(tagChangeRun), nil, func(_, run []byte) error {
+	ofChanges, runs := roaring64.New(), w.v.Shard.key(kv.TagRun)
+	w.out.fail(w.v.scanValues(w.v.Shard.key(kv.TagChangeRun), nil, func(_, run []byte) error {
 		ofChanges.Add(binary.BigEndian.Uint64(run))
 		return nil
 	}))
 	add, err := w.v.withoutAsideRuns(w.out.add)
 	w.out.fail(err)
-	w.out.each(runs, runs.end(), func(k, value []byte) {
+	w.out.each(runs, runs.End(), func(k, value []byte) {
 		if isChange := ofChanges.Contains(binary.BigEndian.Uint64(k[len(runs):])); isChange && !w.LosesLog() || !isChange && !w.LosesApps() {
 			add(k, value)
 		}

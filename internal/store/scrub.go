@@ -7,6 +7,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // Scrub is how far a node has checked the roots in its own replica of a shard.
@@ -47,7 +48,7 @@ const (
 	localChecksums = 'c'
 )
 
-func (s Shard) localKey(kind byte) key { return key{0xff, 0xfe, kind}.u32(uint32(s)) }
+func (s Shard) localKey(kind byte) kv.Key { return kv.Key{0xff, 0xfe, kind}.U32(uint32(s)) }
 
 func readLocal[T any](v View, kind byte) (p T, err error) {
 	_, err = v.get(v.Shard.localKey(kind), func(value []byte) error { return cbor.Unmarshal(value, &p) })

@@ -1,5 +1,7 @@
 package store
 
+import "github.com/larkfeed/atmirror/internal/store/internal/kv"
+
 // Readers of an app's log get no item of a purged or hidden repo.
 
 // Recent returns about size bytes of an app's items after any position.
@@ -75,7 +77,7 @@ func (known itemOwners) of(v View, item LogItem) (owner itemOwner, err error) {
 		owner.served = len(retired) == 0
 	} else if owner.did, owner.served, err = v.Owner(item.repo); owner.did == "" && err == nil {
 		var purged []byte
-		purged, err = v.copyOf(v.Shard.key(tagRetired).u64(uint64(item.repo)))
+		purged, err = v.copyOf(v.Shard.key(kv.TagRetired).U64(uint64(item.repo)))
 		owner.did = string(purged)
 	}
 	known[item.repo] = owner

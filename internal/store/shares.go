@@ -3,6 +3,9 @@ package store
 import (
 	"bytes"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // ShareRange selects a run of one shard's shares of counters, for a ranking.
@@ -23,11 +26,11 @@ const counterBytes = 40
 
 // Shares returns those in a range that are not zero, in the order of their names. next is the From of the rest, or nil.
 func (v View) Shares(app uint32, r ShareRange) (shares []Counter, next []byte, err error) {
-	kind, suffix, encode, decode := byte(kindCounter), 0, func(k key, b []byte) key { return append(k, b...) }, bytes.Clone
+	kind, suffix, encode, decode := byte(kindCounter), 0, func(k kv.Key, b []byte) kv.Key { return append(k, b...) }, bytes.Clone
 	if r.Expiring {
-		kind, suffix, encode, decode = kindExpiring, expirySuffix, key.escaped, unescaped
+		kind, suffix, encode, decode = kindExpiring, expirySuffix, kv.Key.Escaped, unescaped
 	}
-	start, minute := Space{App: app}.start(nil, kind).clip(), minuteOf(time.Unix(r.Now, 0))
+	start, minute := Space{App: app}.start(nil, kind).Clip(), minuteOf(time.Unix(r.Now, 0))
 	var name []byte // as it is stored
 	var share int64
 	conclude := func() {
@@ -36,16 +39,16 @@ func (v View) Shares(app uint32, r ShareRange) (shares []Counter, next []byte, e
 		}
 		share = 0
 	}
-	err = v.eachRow(app, span{lo: encode(start, r.From), hi: encode(start, r.Prefix).end()}, func(found *row) bool {
-		if its := found.key[len(start) : len(found.key)-suffix]; !bytes.Equal(its, name) {
+	err = v.eachRow(app, kv.Span{Lo: encode(start, r.From), Hi: encode(start, r.Prefix).End()}, func(found *kv.Row) bool {
+		if its := found.Key[len(start) : len(found.Key)-suffix]; !bytes.Equal(its, name) {
 			if conclude(); r.Rows <= 0 || r.Bytes <= 0 {
 				next = decode(its)
 				return false
 			}
 			name = append(name[:0], its...)
 		}
-		if r.Rows--; !lapsed(found.key, minute) {
-			share += varint(found.value)
+		if r.Rows--; !lapsed(found.Key, minute) {
+			share += codec.Varint(found.Value)
 		}
 		return true
 	})

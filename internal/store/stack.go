@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // The open layer is closed at this size or age, or by a purge. Its leader has it in memory, and so has any replica that reads it.
@@ -54,15 +56,15 @@ func Restack(db *pebble.DB, w *Writes, now actor.Time) (*Stack, error) {
 	switch {
 	case used: // It stays as it is, so that the lead waits for no reading, and begins even if a row is damaged.
 		s.open.bytes, s.open.since = openBytes/2, now.Add(-openFor) // Neither is stored.
-		if prefix := s.open.prefix(nil, v.Shard); s.open.tag == tagApp {
-			size, err := db.EstimateDiskUsage(prefix, prefix.end())
+		if prefix := s.open.prefix(nil, v.Shard); s.open.tag == kv.TagApp {
+			size, err := db.EstimateDiskUsage(prefix, prefix.End())
 			if s.open.bytes = int64(size); err != nil {
 				return nil, err
 			}
 		}
 		s.publish(w, s.openNext())
-	case s.open.tag == tagApp:
-		s.open = Layer{layerID: layerID{tagOpened, 1}}
+	case s.open.tag == kv.TagApp:
+		s.open = Layer{layerID: layerID{kv.TagOpened, 1}}
 		s.putHead(w)
 	}
 	return s, nil
@@ -73,10 +75,10 @@ func (s *Stack) Add(w, change *Writes, repo uint32, now actor.Time) {
 	size := 0
 	for r := batchrepr.Read(change.Repr()); len(r) > 0; {
 		switch kind, k, value, _, _ := r.Next(); {
-		case k[2] == tagFolded && kind == pebble.InternalKeyKindSet:
-			w.set(k, key(nil).u64(s.backups))
-		case k[2] == tagOpened:
-			size += s.bundle(w, layerID{tag: tagOpened}.storedRow(k[3+8:], value))
+		case k[2] == kv.TagFolded && kind == pebble.InternalKeyKindSet:
+			w.set(k, kv.Key(nil).U64(s.backups))
+		case k[2] == kv.TagOpened:
+			size += s.bundle(w, layerID{tag: kv.TagOpened}.storedRow(k[3+8:], value))
 		default:
 			w.write(kind, k, value)
 		}
@@ -94,17 +96,17 @@ func (s *Stack) Add(w, change *Writes, repo uint32, now actor.Time) {
 }
 
 // bundle adds a row to w's bundle, and returns what that adds to the layer's size.
-func (s *Stack) bundle(w *Writes, r row) (size int) {
+func (s *Stack) bundle(w *Writes, r kv.Row) (size int) {
 	if w.bundle == nil {
 		w.bundle, size = &newBundle{key: s.open.bundleKey(w.Shard, uint32(len(s.bundles)+1))}, bundleBytes
 		w.bundle.out, s.bundles = append(make([]byte, 0, 256), s.mark[:]...), append(s.bundles, w.bundle)
 	}
-	w.bundle.add(&r, appKind(r.key) == kindIndex)
-	if appKind(r.key) == kindPrivate {
+	w.bundle.add(&r, appKind(r.Key) == kindIndex)
+	if appKind(r.Key) == kindPrivate {
 		s.known.put(r)
 	}
-	s.open.apps |= appBit(appOf(r.key)) & purgeBit
-	return size + len(r.key) + len(r.value)
+	s.open.apps |= appBit(appOf(r.Key)) & purgeBit
+	return size + len(r.Key) + len(r.Value)
 }
 
 // Publish puts a change's stages above all earlier rows of its repo. Other repos share only counters with it,
@@ -140,7 +142,7 @@ func (s *Stack) close(w *Writes) {
 	}
 	w.closeBundle() // Readers learn from bundles which counters change. The stage lacks those that have come back to zero.
 	w.deleteBundles(s.open.layerID, uint32(len(s.bundles)))
-	stage := newLayerWriter(w.Shard, Layer{layerID: layerID{tagStage, s.open.id | sortedBit}, since: s.open.since}, func(k, value []byte) error {
+	stage := newLayerWriter(w.Shard, Layer{layerID: layerID{kv.TagStage, s.open.id | sortedBit}, since: s.open.since}, func(k, value []byte) error {
 		w.set(k, value)
 		return nil
 	})
@@ -158,7 +160,7 @@ func (s *Stack) close(w *Writes) {
 // openNext returns the layer that was open.
 func (s *Stack) openNext() Layer {
 	closed := s.open
-	s.open, s.bundles = Layer{layerID: layerID{tagOpened, closed.id + 1}}, nil
+	s.open, s.bundles = Layer{layerID: layerID{kv.TagOpened, closed.id + 1}}, nil
 	clear(s.repos)
 	return closed
 }
@@ -166,9 +168,9 @@ func (s *Stack) openNext() Layer {
 func (s *Stack) publish(w *Writes, l Layer) {
 	s.published++
 	l.last = s.published
-	c := codec{writing: true}
-	c.layer(&l)
-	w.set(w.Shard.listKey(listPublished).u64(s.published), c.out)
+	c := codec.Codec{Writing: true}
+	codeLayer(&c, &l)
+	w.set(w.Shard.listKey(listPublished).U64(s.published), c.Out)
 	s.putHead(w)
 }
 
@@ -179,21 +181,21 @@ func (s *Stack) putHead(w *Writes) {
 }
 
 // unplacedKey appends the key that a row has in a change, before Add puts it in a bundle.
-func (s Shard) unplacedKey(dst key, k []byte) key {
-	return append(layerID{tag: tagOpened}.prefix(dst, s), k...)
+func (s Shard) unplacedKey(dst kv.Key, k []byte) kv.Key {
+	return append(layerID{tag: kv.TagOpened}.prefix(dst, s), k...)
 }
 
 // putOpenRow writes a row for the open layer. There a deletion must stay a row, so each value but a counter's
 // starts with a byte that says whether it is present. It uses buf, and returns it.
-func (w *Writes) putOpenRow(buf key, r *row) key {
-	k := w.Shard.unplacedKey(buf[:0], r.key)
+func (w *Writes) putOpenRow(buf kv.Key, r *kv.Row) kv.Key {
+	k := w.Shard.unplacedKey(buf[:0], r.Key)
 	switch {
-	case appKind(r.key) == kindCounter:
-		w.merge(k, r.value)
-	case r.deleted:
+	case appKind(r.Key) == kindCounter:
+		w.merge(k, r.Value)
+	case r.Deleted:
 		w.set(k, []byte{0})
 	default:
-		both := append(k.tag(1), r.value...)
+		both := append(k.Tag(1), r.Value...)
 		w.set(k, both[len(k):])
 		return both
 	}
@@ -201,27 +203,27 @@ func (w *Writes) putOpenRow(buf key, r *row) key {
 }
 
 // storedRow reads a row of a layer that is not in blocks.
-func (l layerID) storedRow(k, value []byte) row {
+func (l layerID) storedRow(k, value []byte) kv.Row {
 	switch {
-	case l.tag == tagApp || appKind(k) == kindCounter:
-		return row{key: k, value: value}
+	case l.tag == kv.TagApp || appKind(k) == kindCounter:
+		return kv.Row{Key: k, Value: value}
 	case len(value) == 0 || value[0] == 0:
-		return row{key: k, deleted: true}
+		return kv.Row{Key: k, Deleted: true}
 	}
-	return row{key: k, value: value[1:]}
+	return kv.Row{Key: k, Value: value[1:]}
 }
 
 // addRow adds one that another draft has handed on. It never makes a stage.
-func (d *Draft) addRow(r *row) {
-	kind, value := pebble.InternalKeyKindSet, r.value
+func (d *Draft) addRow(r *kv.Row) {
+	kind, value := pebble.InternalKeyKindSet, r.Value
 	var delta [8]byte
-	if r.deleted {
+	if r.Deleted {
 		kind = pebble.InternalKeyKindDelete
-	} else if appKind(r.key) == kindCounter {
-		kind, value = pebble.InternalKeyKindMerge, binary.LittleEndian.AppendUint64(delta[:0], uint64(varint(value)))
+	} else if appKind(r.Key) == kindCounter {
+		kind, value = pebble.InternalKeyKindMerge, binary.LittleEndian.AppendUint64(delta[:0], uint64(codec.Varint(value)))
 	}
-	d.rows = append(d.rows, draftRow{leadOf(r.key), uint32(len(d.arena)), uint32(len(r.key)), uint32(len(value)), kind})
-	if d.arena = append(append(d.arena, r.key...), value...); len(d.arena) > smallDraftBytes {
+	d.rows = append(d.rows, draftRow{leadOf(r.Key), uint32(len(d.arena)), uint32(len(r.Key)), uint32(len(value)), kind})
+	if d.arena = append(append(d.arena, r.Key...), value...); len(d.arena) > smallDraftBytes {
 		d.grow()
 	}
 }

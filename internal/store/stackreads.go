@@ -3,6 +3,8 @@ package store
 import (
 	"slices"
 	"sync"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // knownRows lets a leader read a private key for a commit with no seek, or one in the layer that has it.
@@ -14,10 +16,10 @@ type knownRows struct {
 	closed  []Layer           // as the store has shown them with head, or else nil; merges may have replaced some since
 }
 
-func (n *knownRows) put(r row) {
+func (n *knownRows) put(r kv.Row) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.private[string(r.key)] = r.copy()
+	n.private[string(r.Key)] = r.CopyValue()
 }
 
 func (n *knownRows) setHead(head layerHead) {

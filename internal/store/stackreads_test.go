@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // The leader's list grows stale by merges, and its writes run ahead of the store.
@@ -23,7 +25,7 @@ func TestALeadersQuickReadIsRightOrGivesUp(t *testing.T) {
 				require.NoError(t, err)
 				require.NoError(t, m.mergeOf(from, from+1+d.rng.IntN(layers-from)).run(t.Context(), unguarded))
 				for i := range slow.list.closed { // This puts the summaries of its inputs back in their cache.
-					slow.find(&slow.list.closed[i], [][]byte{Space{}.private(nil, nil)}, func(int, row) {})
+					slow.find(&slow.list.closed[i], [][]byte{Space{}.private(nil, nil)}, func(int, kv.Row) {})
 				}
 				require.NoError(t, slow.Close())
 			case n < 8:

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -152,7 +153,7 @@ func TestAForgeryDoesNotReplaceTheFrameThatItImitates(t *testing.T) {
 	require.ElementsMatch(t, rows[:2], stored[:2])
 	require.Equal(t, rows[2:], stored[2:])
 	d.write(func(w *Writes) { require.NoError(t, w.ClearInbox(d.View, 1)) })
-	require.Equal(t, len(rows), d.count(tagInbox))
+	require.Equal(t, len(rows), d.count(kv.TagInbox))
 }
 
 func TestAPassVouchesOnlyForTheReposThatItHasReached(t *testing.T) {

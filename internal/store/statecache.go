@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 )
 
 const (
@@ -54,8 +55,8 @@ func (c *StateCache) Get(did string) (s actor.State, ok bool) {
 	// Even another DID's row hides the old generation, since it may have replaced this DID's.
 	for _, g := range [...]*stateGeneration{&c.young, &c.old} {
 		if place, found := g.places[hash]; found {
-			held := codec{in: g.bytesAt(place)}
-			ok = string(held.readBytes()) == did && decodeState(held.readBytes(), &s) == nil
+			held := codec.Codec{In: g.bytesAt(place)}
+			ok = string(held.ReadBytes()) == did && decodeState(held.ReadBytes(), &s) == nil
 			break
 		}
 	}

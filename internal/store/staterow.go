@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 )
 
 // stateMark starts a state's row. It is a zero in two bytes, which no row of an earlier format can start with.
@@ -14,7 +15,7 @@ const stateMark = "\x80\x00"
 // stateRow reads or writes a repo's state. Most fields of most states are zero, so each has a bit that says
 // whether it follows. A byte of such bits comes before every eight fields. Those past the end of a row are zero.
 type stateRow struct {
-	codec
+	codec.Codec
 	bits, bit byte // the byte that was read, and the next field's place in it
 	bitsAt    int  // where it was written
 }
@@ -43,7 +44,7 @@ func (c *stateRow) fields(s *actor.State) {
 	someTexts(c, &s.Filters)
 	someTexts(c, &s.Key)
 	if c.has(s.Root != atp.CID{}) {
-		link(&c.codec, &s.Root)
+		codec.Link(&c.Codec, &s.Root)
 	}
 	c.commit(s)
 }
@@ -61,10 +62,10 @@ func (c *stateRow) commit(s *actor.State) {
 	switch {
 	case !c.has(usual):
 		someTexts(c, &s.Commit)
-	case c.writing:
-		texts(&c.codec, &start)
+	case c.Writing:
+		codec.Texts(&c.Codec, &start)
 	default:
-		s.Commit = string(c.readBytes()) + beforeRoot + string(s.Root[:]) + afterRoot
+		s.Commit = string(c.ReadBytes()) + beforeRoot + string(s.Root[:]) + afterRoot
 	}
 }
 
@@ -73,26 +74,26 @@ func (c *stateRow) has(set bool) bool {
 	if c.bit <<= 1; c.bit == 0 {
 		c.nextBits()
 	}
-	if !c.writing {
+	if !c.Writing {
 		return c.bits&c.bit != 0
 	} else if set {
-		c.out[c.bitsAt] |= c.bit
+		c.Out[c.bitsAt] |= c.bit
 	}
 	return set
 }
 
 func (c *stateRow) nextBits() {
 	switch c.bit, c.bits = 1, 0; {
-	case c.writing:
-		c.bitsAt, c.out = len(c.out), append(c.out, 0)
-	case len(c.in) > 0:
-		c.bits, c.in = c.in[0], c.in[1:]
+	case c.Writing:
+		c.bitsAt, c.Out = len(c.Out), append(c.Out, 0)
+	case len(c.In) > 0:
+		c.bits, c.In = c.In[0], c.In[1:]
 	}
 }
 
 func (c *stateRow) flags(fields ...*bool) {
 	for _, f := range fields {
-		if c.has(*f) && !c.writing {
+		if c.has(*f) && !c.Writing {
 			*f = true
 		}
 	}
@@ -101,7 +102,7 @@ func (c *stateRow) flags(fields ...*bool) {
 func someNumbers[T ~uint8 | ~uint32 | ~uint64 | ~int64](c *stateRow, fields ...*T) {
 	for _, f := range fields {
 		if c.has(*f != 0) {
-			numbers(&c.codec, f)
+			codec.Numbers(&c.Codec, f)
 		}
 	}
 }
@@ -109,26 +110,26 @@ func someNumbers[T ~uint8 | ~uint32 | ~uint64 | ~int64](c *stateRow, fields ...*
 func someTexts[T ~string](c *stateRow, fields ...*T) {
 	for _, f := range fields {
 		if c.has(*f != "") {
-			texts(&c.codec, f)
+			codec.Texts(&c.Codec, f)
 		}
 	}
 }
 
 func encodeState(s *actor.State) []byte {
-	c := stateRow{codec: codec{writing: true, out: append(make([]byte, 0, 512), stateMark...)}}
+	c := stateRow{Codec: codec.Codec{Writing: true, Out: append(make([]byte, 0, 512), stateMark...)}}
 	c.fields(s)
-	return c.out
+	return c.Out
 }
 
 func decodeState(value []byte, s *actor.State) error {
 	rest, current := bytes.CutPrefix(value, []byte(stateMark))
-	c := stateRow{codec: codec{in: rest}}
+	c := stateRow{Codec: codec.Codec{In: rest}}
 	if *s = (actor.State{}); current {
 		c.fields(s)
 	} else {
-		s.Adopt(c.oldState(s))
+		s.Adopt(readOldState(&c.Codec, s))
 	}
-	if c.failed {
+	if c.Failed {
 		return fmt.Errorf("%w: repo state", ErrCorrupt)
 	}
 	return nil

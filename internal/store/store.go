@@ -39,6 +39,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/files"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // ErrCorrupt reports stored bytes that do not decode.
@@ -151,17 +153,17 @@ func Open(o Options) (*pebble.DB, error) {
 // would take it along in its compactions.
 func spanPolicy(first []byte) (_ pebble.SpanPolicy, end []byte) {
 	const layerPrefix = 3 + 8
-	for _, next := range []uint16{stageSpan, mergedSpan, spansEnd} {
+	for _, next := range []uint16{kv.StageSpan, kv.MergedSpan, kv.SpansEnd} {
 		if end = binary.BigEndian.AppendUint16(nil, next); bytes.Compare(first, end) >= 0 {
 			continue
-		} else if next != spansEnd {
+		} else if next != kv.SpansEnd {
 			return pebble.SpanPolicy{}, end
 		}
 		within := layerPrefix
 		if len(first) <= layerPrefix { // Only a deletion of the whole span starts here. It must not get a table for each possible layer.
 			within = min(len(first), 2)
 		}
-		return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, key(first[:within]).end()
+		return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, kv.Key(first[:within]).End()
 	}
 	return pebble.SpanPolicy{}, nil
 }
@@ -179,22 +181,17 @@ func diskBytes(m *pebble.Metrics) uint64 {
 var sumMerger = &pebble.Merger{
 	Name: "atmirror.sum",
 	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
-		s := sum(varint(value))
+		s := sum(codec.Varint(value))
 		return &s, nil
 	},
 }
 
 type sum int64
 
-func (s *sum) MergeNewer(value []byte) error { *s += sum(varint(value)); return nil }
+func (s *sum) MergeNewer(value []byte) error { *s += sum(codec.Varint(value)); return nil }
 func (s *sum) MergeOlder(value []byte) error { return s.MergeNewer(value) }
 func (s *sum) Finish(bool) ([]byte, io.Closer, error) {
 	return binary.AppendVarint(nil, int64(*s)), nil, nil
-}
-
-func varint(b []byte) int64 {
-	n, _ := binary.Varint(b)
-	return n
 }
 
 // backgroundErrors logs one in ten seconds, since Pebble tries a failed compaction again at once.

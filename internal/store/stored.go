@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // Stored is a record whose CID has not been computed.
@@ -63,11 +64,11 @@ func (c *Copies) State(did string) (actor.State, error) {
 }
 
 func (c *Copies) stateRow(did string) (row []byte, ok bool) {
-	prefix := c.rd.view.Shard.key(tagState)
-	if c.states == nil && !c.bound(&c.states, prefix.clip(), prefix.end()) {
+	prefix := c.rd.view.Shard.key(kv.TagState)
+	if c.states == nil && !c.bound(&c.states, prefix.Clip(), prefix.End()) {
 		return nil, false
 	}
-	return c.valueAt(c.states, c.states.SeekPrefixGE(prefix.str(did)))
+	return c.valueAt(c.states, c.states.SeekPrefixGE(prefix.Str(did)))
 }
 
 // Records is as in [View], but each is valid only until the next, and those that are not mirrored or have invalid paths are left out.
@@ -77,11 +78,11 @@ func (c *Copies) Records(copyID uint64, lo, hi string) iter.Seq2[Stored, error] 
 			return
 		}
 		stopped := false
-		c.eachRow(copyID, lo, hi, func(r row) bool {
-			if len(r.value) > 0 {
-				c.rd.err = r.check()
-				stopped = c.rd.err == nil && r.value[0] != 0 && atp.ValidPath(unsafe.String(unsafe.SliceData(r.key), len(r.key))) &&
-					!yield(Stored{r.key, r.value[0], r.value[1:]}, nil)
+		c.eachRow(copyID, lo, hi, func(r kv.Row) bool {
+			if len(r.Value) > 0 {
+				c.rd.err = checkStored(r)
+				stopped = c.rd.err == nil && r.Value[0] != 0 && atp.ValidPath(unsafe.String(unsafe.SliceData(r.Key), len(r.Key))) &&
+					!yield(Stored{r.Key, r.Value[0], r.Value[1:]}, nil)
 			}
 			return !stopped && c.rd.err == nil
 		})
@@ -92,29 +93,29 @@ func (c *Copies) Records(copyID uint64, lo, hi string) iter.Seq2[Stored, error] 
 }
 
 // eachRow visits a copy's packed records with its rows on top, while fn returns true and nothing fails.
-func (c *Copies) eachRow(copyID uint64, lo, hi string, fn func(row) bool) {
-	prefix := c.rd.view.Shard.key(tagRow).u64(copyID).clip()
-	end := prefix.end()
+func (c *Copies) eachRow(copyID uint64, lo, hi string, fn func(kv.Row) bool) {
+	prefix := c.rd.view.Shard.key(kv.TagRow).U64(copyID).Clip()
+	end := prefix.End()
 	if hi != "" {
-		end = prefix.str(hi)
+		end = prefix.Str(hi)
 	}
-	if !c.bound(&c.rows, prefix.str(lo), end) {
+	if !c.bound(&c.rows, prefix.Str(lo), end) {
 		return
 	}
-	var top row
+	var top kv.Row
 	var hasTop bool
 	moved := func(valid bool) {
-		if top.value, hasTop = c.valueAt(c.rows, valid); hasTop {
-			top.key = c.rows.Key()[len(prefix):]
+		if top.Value, hasTop = c.valueAt(c.rows, valid); hasTop {
+			top.Key = c.rows.Key()[len(prefix):]
 		}
 	}
 	moved(c.rows.First())
 	more := true
-	c.eachPacked(copyID, lo, hi, func(packed row) bool {
-		for ; hasTop && more && bytes.Compare(top.key, packed.key) < 0; moved(c.rows.Next()) {
+	c.eachPacked(copyID, lo, hi, func(packed kv.Row) bool {
+		for ; hasTop && more && bytes.Compare(top.Key, packed.Key) < 0; moved(c.rows.Next()) {
 			more = fn(top)
 		}
-		more = more && c.rd.err == nil && (hasTop && bytes.Equal(top.key, packed.key) || fn(packed))
+		more = more && c.rd.err == nil && (hasTop && bytes.Equal(top.Key, packed.Key) || fn(packed))
 		return more
 	})
 	for more && hasTop && c.rd.err == nil && fn(top) {
@@ -123,9 +124,9 @@ func (c *Copies) eachRow(copyID uint64, lo, hi string, fn func(row) bool) {
 }
 
 // eachPacked visits the records in a copy's packs while fn returns true. A row is valid during the call.
-func (c *Copies) eachPacked(copyID uint64, lo, hi string, fn func(row) bool) {
-	prefix := c.rd.view.Shard.key(tagPack).u64(copyID).clip()
-	if !c.bound(&c.packs, prefix.str(lo), prefix.end()) {
+func (c *Copies) eachPacked(copyID uint64, lo, hi string, fn func(kv.Row) bool) {
+	prefix := c.rd.view.Shard.key(kv.TagPack).U64(copyID).Clip()
+	if !c.bound(&c.packs, prefix.Str(lo), prefix.End()) {
 		return
 	}
 	wanted, more := false, true
@@ -136,7 +137,7 @@ func (c *Copies) eachPacked(copyID uint64, lo, hi string, fn func(row) bool) {
 				if c.value = r.value(c.value[:0], wanted && more); r.failed() {
 					return
 				} else if wanted && more {
-					more = fn(row{key: path, value: c.value})
+					more = fn(kv.Row{Key: path, Value: c.value})
 				}
 			}
 		})

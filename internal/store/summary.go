@@ -13,6 +13,8 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // filteredKeys is the most counters and private keys that a layer's filter holds. A filter pays only while it
@@ -38,7 +40,7 @@ type layerWriter struct {
 	repos *roaring.Bitmap // the caller adds to it
 
 	page   pageWriter
-	label  key
+	label  kv.Key
 	filter pebble.FilterWriter
 	keys   int
 	// start is that of the last key. As a rule it is the app and the kind.
@@ -50,14 +52,14 @@ func newLayerWriter(s Shard, l Layer, put func(k, value []byte) error) *layerWri
 	return &layerWriter{Layer: l, put: put, repos: roaring.New(), label: l.prefix(nil, s), filter: keyFilter.NewWriter(pebble.TableFilter)}
 }
 
-func (w *layerWriter) add(r *row) error {
-	if len(r.key) < 2 || [2]byte(r.key) != w.start || r.key[0] >= 0x80 {
-		copy(w.start[:], r.key)
-		w.isIndex, w.apps = appKind(r.key) == kindIndex, w.apps|appBit(appOf(r.key))
+func (w *layerWriter) add(r *kv.Row) error {
+	if len(r.Key) < 2 || [2]byte(r.Key) != w.start || r.Key[0] >= 0x80 {
+		copy(w.start[:], r.Key)
+		w.isIndex, w.apps = appKind(r.Key) == kindIndex, w.apps|appBit(appOf(r.Key))
 	}
 	if !w.isIndex {
 		if w.keys++; w.keys <= filteredKeys {
-			w.filter.AddKey(r.key)
+			w.filter.AddKey(r.Key)
 		}
 	}
 	w.rows++
@@ -76,7 +78,7 @@ func (w *layerWriter) closePage() error {
 }
 
 func (w *layerWriter) write(part byte, rest, value []byte) error {
-	k := append(w.label.tag(part), rest...)
+	k := append(w.label.Tag(part), rest...)
 	w.label, w.bytes = k[:len(w.label)], w.bytes+int64(len(rest)+len(value))
 	return w.put(k, value)
 }
@@ -153,17 +155,17 @@ func (r *AppRows) loadSummary(l *Layer) *summary {
 		return s
 	}
 	s = &summary{repos: roaring.New()}
-	it := r.bounded(l.prefix(nil, r.view.Shard).tag(partSummary))
-	var c codec
+	it := r.bounded(l.prefix(nil, r.view.Shard).Tag(partSummary))
+	var c codec.Codec
 	if it.First() {
-		c.in = r.value()
+		c.In = r.value()
 	}
-	if r.fail(it.Error()); r.err == nil && xxhash.Sum64(c.in) != l.summary {
+	if r.fail(it.Error()); r.err == nil && xxhash.Sum64(c.In) != l.summary {
 		r.fail(fmt.Errorf("%w: the summary of a layer", ErrCorrupt))
 	}
 	if r.err == nil {
-		s.filter = append(s.filter, c.readBytes()...)
-		r.fail(s.repos.UnmarshalBinary(c.in))
+		s.filter = append(s.filter, c.ReadBytes()...)
+		r.fail(s.repos.UnmarshalBinary(c.In))
 	}
 	if r.err == nil {
 		summaries.add(l.summary, s)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // NamedLosses bounds each list of DIDs that tells a person of a loss.
@@ -65,13 +66,13 @@ func (v View) Survey(ctx context.Context) (*Survey, error) {
 		}
 		return err != nil
 	}
-	for tag := byte(tagBackupNote); tag < math.MaxUint8 && failure == nil; tag++ {
-		if tag != tagPack && damaged(v.readAll(ctx, v.Shard.key(tag))) {
+	for tag := byte(kv.TagBackupNote); tag < math.MaxUint8 && failure == nil; tag++ {
+		if tag != kv.TagPack && damaged(v.readAll(ctx, v.Shard.key(tag))) {
 			s.Tags = append(s.Tags, tag)
 		}
 	}
 	// The states name their filters by number, so they mean nothing without that list.
-	if h, err := v.Header(); !damaged(err) && (h.Fitting.Order == 0 || !s.lacks(tagFilters)) {
+	if h, err := v.Header(); !damaged(err) && (h.Fitting.Order == 0 || !s.lacks(kv.TagFilters)) {
 		s.Header = &h
 	}
 	if hosts, err := v.HiddenHostNames(); !damaged(err) {
@@ -82,13 +83,13 @@ func (v View) Survey(ctx context.Context) (*Survey, error) {
 	}
 	var err error
 	if s.Holes, s.Headless = []Hole{{}}, s.Header == nil; !s.Headless {
-		s.Holes, err = v.scanAround(v.Shard.key(tagState), func(did, value []byte) error {
+		s.Holes, err = v.scanAround(v.Shard.key(kv.TagState), func(did, value []byte) error {
 			var state actor.State
 			if err := decodeState(value, &state); err != nil {
 				return err
 			}
-			for _, tag := range []byte{tagPack, tagRow} {
-				if state.Copy != 0 && (tag == tagPack || s.lacks(tag)) && damaged(v.readAll(ctx, v.Shard.key(tag).u64(state.Copy))) {
+			for _, tag := range []byte{kv.TagPack, kv.TagRow} {
+				if state.Copy != 0 && (tag == kv.TagPack || s.lacks(tag)) && damaged(v.readAll(ctx, v.Shard.key(tag).U64(state.Copy))) {
 					s.Copies[state.Copy] = string(did)
 				}
 			}
@@ -120,7 +121,7 @@ func (v View) nameForgotten(s *Survey) error {
 
 // NothingLeft is the survey of a shard that has no replica.
 func NothingLeft() *Survey {
-	return &Survey{Tags: []byte{tagExclusion}, Holes: []Hole{{}}, Headless: true}
+	return &Survey{Tags: []byte{kv.TagExclusion}, Holes: []Hole{{}}, Headless: true}
 }
 
 // SurveyEnd adds to the survey of a replica that may be only the start of a snapshot, and so may lack all rows from some key on.
@@ -132,10 +133,10 @@ func (v View) SurveyEnd(s *Survey) error {
 	if s.Headless || !s.LosesApps() && v.hasLastLayer() {
 		return nil
 	}
-	s.Tags = append(s.Tags, tagLayers)
+	s.Tags = append(s.Tags, kv.TagLayers)
 	counted, last, none := *s.Header, "", NewState()
 	counted.Repos = Tallies{}
-	_, err := v.scanAround(v.Shard.key(tagState), func(did, value []byte) error {
+	_, err := v.scanAround(v.Shard.key(kv.TagState), func(did, value []byte) error {
 		var state actor.State
 		if err := decodeState(value, &state); err != nil {
 			return err
@@ -177,25 +178,25 @@ func (v View) forgotten(s *Survey) (map[string][]Exclusion, error) {
 			repos[did] = append(repos[did], lists...)
 		}
 	}
-	_, ownersErr := v.scanAround(v.Shard.key(tagOwner), func(_, value []byte) error { note(string(value[1:])); return nil })
-	holes, err := v.scanAround(v.Shard.key(tagExclusion), func(rest, _ []byte) error {
+	_, ownersErr := v.scanAround(v.Shard.key(kv.TagOwner), func(_, value []byte) error { note(string(value[1:])); return nil })
+	holes, err := v.scanAround(v.Shard.key(kv.TagExclusion), func(rest, _ []byte) error {
 		if list := Exclusion(rest[0]); list <= Hidden {
 			note(string(rest[1:]), list)
 		}
 		return nil
 	})
-	if len(holes) > 0 && !s.lacks(tagExclusion) {
+	if len(holes) > 0 && !s.lacks(kv.TagExclusion) {
 		err = errors.New("the list of exclusions has become unreadable since the salvage began")
 	}
 	return repos, errors.Join(ownersErr, err)
 }
 
-func (v View) readAll(ctx context.Context, prefix key) error {
+func (v View) readAll(ctx context.Context, prefix kv.Key) error {
 	return v.scanValues(prefix, nil, func(_, _ []byte) error { return ctx.Err() })
 }
 
 // scanAround is scanValues that goes on past damage, whether a read or fn meets it.
-func (v View) scanAround(prefix key, fn func(rest, value []byte) error) (holes []Hole, err error) {
+func (v View) scanAround(prefix kv.Key, fn func(rest, value []byte) error) (holes []Hole, err error) {
 	var from, reached, good []byte // fn has taken good, which is reached unless that one's value was damaged
 	for open := false; ; {
 		err := v.scan(prefix, from, func(rest []byte, it *pebble.Iterator) error {
@@ -229,10 +230,10 @@ const probedBytes = 12
 
 // pastDamage returns the first key that can be read after the damage that follows last, or nil. It doubles its
 // jump until a read succeeds, and walks back. Pebble searches a bad block for a flipped bit at each read, so failures must be few.
-func (v View) pastDamage(prefix key, last []byte) (next []byte) {
-	lo, start := slices.Concat(prefix, after(last)), last[:min(len(last), probedBytes)]
+func (v View) pastDamage(prefix kv.Key, last []byte) (next []byte) {
+	lo, start := slices.Concat(prefix, kv.After(last)), last[:min(len(last), probedBytes)]
 	for jump, atEnd := big.NewInt(1), false; next == nil && !atEnd; jump.Lsh(jump, 1) {
-		hi, to := prefix.end(), new(big.Int).SetBytes(start)
+		hi, to := prefix.End(), new(big.Int).SetBytes(start)
 		if atEnd = to.Add(to, jump).BitLen() > 8*len(start); !atEnd {
 			hi = slices.Concat(prefix, to.FillBytes(make([]byte, len(start))))
 		}
@@ -250,7 +251,7 @@ func (v View) pastDamage(prefix key, last []byte) (next []byte) {
 type unfiltered struct{ pebble.Reader }
 
 func (r unfiltered) Get(k []byte) ([]byte, io.Closer, error) {
-	it, err := r.NewIter(&pebble.IterOptions{LowerBound: k, UpperBound: after(k)})
+	it, err := r.NewIter(&pebble.IterOptions{LowerBound: k, UpperBound: kv.After(k)})
 	if err != nil {
 		return nil, nil, err
 	} else if !it.First() {

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // writeBackBytes is how much of a new file goes to the disk at once. The writer waits for each part before
@@ -68,9 +70,9 @@ func (c *Cache) reopen(ctx context.Context, db *pebble.DB, list func(*pebble.DB)
 }
 
 func (s Shard) tables(db *pebble.DB) (all []pebble.SSTableInfo, _ error) {
-	for _, tag := range spanStarts {
+	for _, tag := range kv.SpanStarts {
 		prefix := s.key(tag)[:2]
-		levels, err := db.SSTables(pebble.WithKeyRangeFilter(prefix, prefix.end()))
+		levels, err := db.SSTables(pebble.WithKeyRangeFilter(prefix, prefix.End()))
 		if err != nil {
 			return nil, err
 		}

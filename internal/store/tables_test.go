@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 func TestACheckFindsDamageToFilesThatAreOpen(t *testing.T) {
@@ -26,7 +28,7 @@ func TestACheckFindsDamageToFilesThatAreOpen(t *testing.T) {
 			db, err := Open(o)
 			require.NoError(t, err)
 			for s := range Shard(2) {
-				require.NoError(t, db.Set(s.key(tagPack).u64(1), make([]byte, 2000), pebble.NoSync))
+				require.NoError(t, db.Set(s.key(kv.TagPack).U64(1), make([]byte, 2000), pebble.NoSync))
 				require.NoError(t, db.Flush())
 				_, err := View{s, db}.ReadThrough(nil, true)
 				require.NoError(t, err)

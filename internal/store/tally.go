@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // Tally is the one of a few conditions that a repo is counted under.
@@ -58,7 +60,7 @@ func (w *Writes) tally(host string, t Tally, delta int64) {
 }
 
 func (w *Writes) putTally(of hostTally, delta int64) {
-	if k := w.Shard.key(tagTally).host(of.host).tag(byte(of.tally)); of.tally == uncounted {
+	if k := w.Shard.key(kv.TagTally).Host(of.host).Tag(byte(of.tally)); of.tally == uncounted {
 		w.set(k, nil) // for Hosts
 	} else if delta != 0 {
 		w.merge(k, binary.AppendVarint(nil, delta))
@@ -84,8 +86,8 @@ func (t *Tallies) Move(old, now *actor.State) {
 
 // Tallies counts the repos of one host.
 func (v View) Tallies(host string) (t Tallies, err error) {
-	err = v.scanValues(v.Shard.key(tagTally).host(host), nil, func(rest, value []byte) error {
-		t[rest[0]] = varint(value)
+	err = v.scanValues(v.Shard.key(kv.TagTally).Host(host), nil, func(rest, value []byte) error {
+		t[rest[0]] = codec.Varint(value)
 		return nil
 	})
 	return t, err

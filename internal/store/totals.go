@@ -6,6 +6,9 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 const (
@@ -209,7 +212,7 @@ func (c *counted) forgetChanged(m *Moment, bulk []*bulkWrite) {
 			forget(change.shard)
 		}
 	}
-	var k key
+	var k kv.Key
 	for _, b := range bulk[sort.Search(len(bulk), func(i int) bool { return bulk[i].at > known.at }):] {
 		if b.at > m.number {
 			break
@@ -232,15 +235,15 @@ func (c *Count) Read(s Shard) error {
 	if err != nil {
 		return err
 	}
-	keys, buf := make([][]byte, len(wanted)), make(key, 0, len(wanted)*(2+len(c.counters[wanted[0]].name)))
+	keys, buf := make([][]byte, len(wanted)), make(kv.Key, 0, len(wanted)*(2+len(c.counters[wanted[0]].name)))
 	for i, counter := range wanted {
 		from := len(buf)
 		buf = Space{App: c.apps[s]}.counter(buf, c.counters[counter].name)
-		keys[i] = buf[from:].clip()
+		keys[i] = buf[from:].Clip()
 	}
 	layers, sums := r.layersOf(c.apps[s]), make([]int64, len(wanted))
 	for i := range layers {
-		r.find(&layers[i], keys, func(n int, found row) { sums[n] += varint(found.value) })
+		r.find(&layers[i], keys, func(n int, found kv.Row) { sums[n] += codec.Varint(found.Value) })
 	}
 	for n, sum := range sums {
 		if sum != 0 {

@@ -4,6 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // Troubled reports whether the repos in a condition are indexed, for an operator to list.
@@ -15,11 +16,11 @@ func (t Tally) Holds(s *actor.State) bool { return tallyOf(s) == t }
 // Troubled counts the repos that are indexed.
 func (t *Tallies) Troubled() int64 { return t[Failing] + t[Behind] + t[Parked] }
 
-func (s Shard) troubled(t Tally) key { return s.key(tagTroubled).tag(byte(t)) }
+func (s Shard) troubled(t Tally) kv.Key { return s.key(kv.TagTroubled).Tag(byte(t)) }
 
 func (w *Writes) moveTroubled(did string, was, is Tally) {
 	if was != is && (was.Troubled() || is.Troubled()) {
-		w.move(was.Troubled(), w.Shard.troubled(was).str(did), is.Troubled(), w.Shard.troubled(is).str(did))
+		w.move(was.Troubled(), w.Shard.troubled(was).Str(did), is.Troubled(), w.Shard.troubled(is).Str(did))
 	}
 }
 
@@ -31,7 +32,7 @@ func (w *Writes) IndexTroubled(did string, s *actor.State) {
 
 // Troubled returns up to n DIDs that are indexed under a condition, after a DID.
 func (v View) Troubled(t Tally, afterDID string, n int) (dids []string, err error) {
-	err = v.scan(v.Shard.troubled(t), after(afterDID), func(did []byte, _ *pebble.Iterator) error {
+	err = v.scan(v.Shard.troubled(t), kv.After(afterDID), func(did []byte, _ *pebble.Iterator) error {
 		dids = append(dids, string(did))
 		return stopUnless(len(dids) < n)
 	})

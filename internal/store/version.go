@@ -5,13 +5,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // VersionIn returns the cluster version that a program needs for a batch's rows, by their own looks and by the header.
 // Tests of mixed programs judge by it, so teach it each new version.
 func (s Shard) VersionIn(batch []byte) int {
 	header, _ := s.HeaderIn(batch)
-	needed, packs := header.Format, s.key(tagPack)
+	needed, packs := header.Format, s.key(kv.TagPack)
 	for r := batchrepr.Read(batch); ; {
 		kind, k, value, more, _ := r.Next()
 		if !more {

@@ -5,7 +5,15 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
+
+// Shard is a shard's number, and the source of its keys.
+type Shard uint16
+
+// key returns what starts the shard's keys under a tag.
+func (s Shard) key(tag byte) kv.Key { return kv.AppendPrefix(make(kv.Key, 0, 96), uint16(s), tag) }
 
 // View reads one shard. Over a Pebble snapshot it is consistent as a whole;
 // over the database, only for rows that the caller knows nobody is changing.
@@ -14,20 +22,9 @@ type View struct {
 	Reader pebble.Reader
 }
 
-// get passes k's value to fn, if there is one. The value is valid during the call.
+// get is [kv.Get].
 func (v View) get(k []byte, fn func(value []byte) error) (found bool, err error) {
-	value, closer, err := v.Reader.Get(k)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	if len(value) > 0 {
-		defer closer.Close()
-	} else if err := closer.Close(); err != nil {
-		return false, err // Pebble gives a value that it could not read from its blob file as empty, and says so only here.
-	}
-	return true, fn(value)
+	return kv.Get(v.Reader, k, fn)
 }
 
 // copyOf returns k's value, or nil if it has none.
@@ -44,13 +41,13 @@ var errStop = errors.New("stop")
 
 // scan visits the keys that start with prefix, from prefix+from on. fn gets the
 // rest of each key, and the iterator for the value.
-func (v View) scan(prefix key, from []byte, fn func(rest []byte, it *pebble.Iterator) error) error {
-	return v.scanBelow(prefix, from, prefix.end(), fn)
+func (v View) scan(prefix kv.Key, from []byte, fn func(rest []byte, it *pebble.Iterator) error) error {
+	return v.scanBelow(prefix, from, prefix.End(), fn)
 }
 
 // scanBelow is scan for the keys before end. Unlike stopping there, it steps over none of the deletions that follow.
-func (v View) scanBelow(prefix key, from, end []byte, fn func(rest []byte, it *pebble.Iterator) error) error {
-	it, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: append(prefix.clip(), from...), UpperBound: end})
+func (v View) scanBelow(prefix kv.Key, from, end []byte, fn func(rest []byte, it *pebble.Iterator) error) error {
+	it, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: append(prefix.Clip(), from...), UpperBound: end})
 	if err != nil {
 		return err
 	}
@@ -66,7 +63,7 @@ func (v View) scanBelow(prefix key, from, end []byte, fn func(rest []byte, it *p
 }
 
 // scanValues is scan for callers that want every value.
-func (v View) scanValues(prefix key, from []byte, fn func(rest, value []byte) error) error {
+func (v View) scanValues(prefix kv.Key, from []byte, fn func(rest, value []byte) error) error {
 	return v.scan(prefix, from, func(rest []byte, it *pebble.Iterator) error {
 		value, err := it.ValueAndErr()
 		if err != nil {
@@ -77,18 +74,10 @@ func (v View) scanValues(prefix key, from []byte, fn func(rest, value []byte) er
 }
 
 // first returns the rest of the first key that scan would visit, and its value.
-func (v View) first(prefix key, from []byte) (rest, value []byte, err error) {
+func (v View) first(prefix kv.Key, from []byte) (rest, value []byte, err error) {
 	err = v.scanValues(prefix, from, func(r, b []byte) error {
 		rest, value = bytes.Clone(r), bytes.Clone(b)
 		return errStop
 	})
 	return rest, value, err
-}
-
-// after returns the smallest key above k, or nothing for an empty k.
-func after[T string | []byte](k T) []byte {
-	if len(k) == 0 {
-		return nil
-	}
-	return append(append(make([]byte, 0, len(k)+1), k...), 0)
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // Writes is a set of writes to one shard that will commit together. It is not
@@ -112,7 +114,7 @@ func (w *Writes) Repr() []byte {
 const rangeDeleteRows = 512
 
 // deletePrefix removes the keys that v shows under prefix.
-func (w *Writes) deletePrefix(v View, prefix key) error {
+func (w *Writes) deletePrefix(v View, prefix kv.Key) error {
 	var keys [][]byte
 	err := v.scan(prefix, nil, func(_ []byte, it *pebble.Iterator) error {
 		if keys = append(keys, bytes.Clone(it.Key())); len(keys) == rangeDeleteRows {
@@ -124,30 +126,11 @@ func (w *Writes) deletePrefix(v View, prefix key) error {
 		return err
 	}
 	if len(keys) == rangeDeleteRows {
-		w.deleteRange(prefix, prefix.end())
+		w.deleteRange(prefix, prefix.End())
 		return nil
 	}
 	for _, k := range keys {
 		w.delete(k)
 	}
 	return nil
-}
-
-// row is a key with its value, or its deletion.
-type row struct {
-	key, value []byte
-	deleted    bool
-}
-
-// eachRow visits the point writes in a batch, in order.
-func eachRow(repr []byte, fn func(row)) error {
-	for r := batchrepr.Read(repr); ; {
-		kind, k, value, ok, err := r.Next()
-		if !ok {
-			return err
-		}
-		if kind != pebble.InternalKeyKindRangeDelete {
-			fn(row{k, value, kind == pebble.InternalKeyKindDelete})
-		}
-	}
 }
