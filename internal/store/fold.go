@@ -6,10 +6,11 @@ import (
 	"math"
 
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/internal/pack"
 )
 
 // foldRows and foldBytes bound the rows in one step of folding.
-const foldRows, foldBytes = 4096, 16 * packBytes
+const foldRows, foldBytes = 4096, 16 * pack.FullBytes
 
 // Fold is one step of moving a copy's rows into its packs. It changes no
 // record, so it can be prepared while commits go on: whatever a pack is given
@@ -49,14 +50,14 @@ func (f *Fold) prepare(rd *reading, from string, minRows int) error {
 		for ; onPack() && len(top) < foldRows && size < foldBytes; r, ok = next() {
 			top, size = append(top, r), size+len(r.Value)
 		}
-		if len(top) < minRows && size < packBytes {
+		if len(top) < minRows && size < pack.FullBytes {
 			f.Left += len(top)
 			continue
 		}
-		pack, err := []byte(nil), packs.Error()
+		value, err := []byte(nil), packs.Error()
 		if packed {
-			if pack, err = packs.ValueAndErr(); err == nil {
-				base, err = decodePack(pack)
+			if value, err = packs.ValueAndErr(); err == nil {
+				base, err = decodePack(value)
 			}
 			f.packs.delete(packs.Key())
 		}

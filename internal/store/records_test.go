@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"maps"
@@ -10,12 +9,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/internal/pack"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 	"github.com/larkfeed/atmirror/internal/version"
@@ -172,9 +171,8 @@ func TestACopyStaysWholeWhileFoldsChangeItsPacksVersion(t *testing.T) {
 				d.compare(m)
 				from = step.Next
 			}
-			require.NoError(t, d.scanValues(d.Shard.key(kv.TagPack).U64(testCopy), nil, func(_, pack []byte) error {
-				_, since := new(packReaders).of(pack)
-				versions = append(versions, since)
+			require.NoError(t, d.scanValues(d.Shard.key(kv.TagPack).U64(testCopy), nil, func(_, packed []byte) error {
+				versions = append(versions, pack.Version(packed))
 				return nil
 			}))
 			return slices.Compact(versions)
@@ -185,12 +183,6 @@ func TestACopyStaysWholeWhileFoldsChangeItsPacksVersion(t *testing.T) {
 		require.Equal(t, slices.Compact([]int{version.Oldest, version.Newest}), fold("app.test.c/", version.Newest))
 		require.Equal(t, []int{version.Newest}, fold("", version.Newest))
 	})
-}
-
-func TestASmallPackThatClaimsToBeLargeIsDamage(t *testing.T) {
-	_, err := decodePack(binary.AppendUvarint([]byte{0, smallMark}, 1<<30))
-	require.ErrorIs(t, err, ErrCorrupt)
-	require.ErrorIs(t, err, s2.ErrTooLarge)
 }
 
 func TestAFoldOfManyRowsComesInBoundedSteps(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/internal/pack"
 )
 
 // Stored is a record whose CID has not been computed.
@@ -130,17 +131,17 @@ func (c *Copies) eachPacked(copyID uint64, lo, hi string, fn func(kv.Row) bool) 
 		return
 	}
 	wanted, more := false, true
-	for pack, ok := c.valueAt(c.packs, c.packs.First()); ok; pack, ok = c.valueAt(c.packs, more && c.packs.Next()) {
-		err := readPack(pack, func(r packReader, _ int) {
-			for path, ok := r.next(); more && ok; path, ok = r.next() {
+	for packed, ok := c.valueAt(c.packs, c.packs.First()); ok; packed, ok = c.valueAt(c.packs, more && c.packs.Next()) {
+		err := pack.Read(packed, func(r pack.Reader, _ int) {
+			for path, ok := r.Next(); more && ok; path, ok = r.Next() {
 				wanted, more = wanted || string(path) >= lo, hi == "" || string(path) < hi
-				if c.value = r.value(c.value[:0], wanted && more); r.failed() {
+				if c.value = r.Value(c.value[:0], wanted && more); r.Failed() {
 					return
 				} else if wanted && more {
 					more = fn(kv.Row{Key: path, Value: c.value})
 				}
 			}
 		})
-		c.rd.err = cmp.Or(c.rd.err, err)
+		c.rd.err = cmp.Or(c.rd.err, packDamage(err))
 	}
 }

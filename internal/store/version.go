@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/internal/pack"
 )
 
 // VersionIn returns the cluster version that a program needs for a batch's rows, by their own looks and by the header.
@@ -19,8 +20,7 @@ func (s Shard) VersionIn(batch []byte) int {
 		if !more {
 			return needed
 		} else if kind == pebble.InternalKeyKindSet && bytes.HasPrefix(k, packs) {
-			_, since := new(packReaders).of(value)
-			needed = max(needed, since)
+			needed = max(needed, pack.Version(value))
 		}
 	}
 }

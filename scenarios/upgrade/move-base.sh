@@ -7,7 +7,7 @@ cd "$(dirname "$0")/../.."
 
 git diff --quiet HEAD || { echo "Commit your changes first." >&2; exit 1; }
 git apply scenarios/upgrade/base.patch
-git rm -q internal/store/columns*.go
+git rm -q internal/store/internal/pack/columns*.go
 internal/version/renew.sh
 git add internal/version/pins
 git commit -qam "store: take version 5 out, to make a base for the upgrade's test"

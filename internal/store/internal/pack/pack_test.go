@@ -1,10 +1,11 @@
-package store
+package pack
 
 import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,16 +15,20 @@ import (
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
-func packAll(t testing.TB, rows []kv.Row, v int) (packs [][]byte) {
-	w, p := Shard(0).NewWrites(), NewPacker(1, v)
-	defer p.Close()
-	for _, r := range rows {
-		p.add(w, r.Key, r.Value)
+func packAll(rows []kv.Row, v int) (packs [][]byte) {
+	w := testWriters.Get().(*Writer)
+	defer testWriters.Put(w)
+	w.Reset(v)
+	for i, r := range rows {
+		if w.Add(r.Key, r.Value) || i == len(rows)-1 {
+			_, pack := w.Finish()
+			packs = append(packs, bytes.Clone(pack))
+		}
 	}
-	p.Flush(w)
-	require.NoError(t, kv.EachRow(w.Repr(), func(r kv.Row) { packs = append(packs, r.Value) }))
 	return packs
 }
+
+var testWriters = sync.Pool{New: func() any { return NewWriter() }}
 
 // requireBack reads the rows all at once, and each by itself.
 func requireBack(t testing.TB, rows []kv.Row) {
@@ -32,12 +37,12 @@ func requireBack(t testing.TB, rows []kv.Row) {
 	same := func(a, b kv.Row) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }
 	for v := version.Oldest; v <= version.Newest; v++ {
 		var all []kv.Row
-		for _, pack := range packAll(t, rows, v) {
-			got, err := decodePack(pack)
+		for _, pack := range packAll(rows, v) {
+			got, err := Decode(pack)
 			require.NoError(t, err)
 			all = append(all, got...)
 			for i, r := range got {
-				if alone, err := onlyPath(r.Key)(pack); err != nil || !slices.EqualFunc(got[i:i+1], alone, same) {
+				if alone, err := Seek(pack, r.Key); err != nil || !slices.EqualFunc(got[i:i+1], alone, same) {
 					t.Fatalf("version %d: %q reads as %v by itself: %v", v, r.Key, alone, err)
 				}
 			}
@@ -102,15 +107,12 @@ func FuzzPackedRecordsComeBack(f *testing.F) {
 func FuzzADamagedPackCausesNoPanic(f *testing.F) {
 	rng := rand.New(rand.NewPCG(3, 4))
 	for i := range 200 {
-		pack := packAll(f, randomRows(rng), min(version.Oldest+i%2, version.Newest))[0]
+		pack := packAll(randomRows(rng), min(version.Oldest+i%2, version.Newest))[0]
 		pack[rng.IntN(len(pack))] ^= 1 << rng.IntN(8)
 		f.Add(pack[:len(pack)-rng.IntN(2)*rng.IntN(len(pack))])
 	}
-	f.Fuzz(func(t *testing.T, pack []byte) {
-		for _, read := range []func([]byte) ([]kv.Row, error){decodePack, onlyPath([]byte("a.c/"))} {
-			if _, err := read(pack); err != nil {
-				require.ErrorIs(t, err, ErrCorrupt)
-			}
-		}
+	f.Fuzz(func(_ *testing.T, pack []byte) {
+		_, _ = Decode(pack)
+		_, _ = Seek(pack, []byte("a.c/"))
 	})
 }

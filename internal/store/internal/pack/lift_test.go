@@ -1,4 +1,4 @@
-package store
+package pack
 
 import (
 	"math/rand/v2"
@@ -27,7 +27,7 @@ func TestLiftedRecordsComeBackWhateverCameBefore(t *testing.T) {
 			lifted += len(bits)
 			for _, wanted := range []bool{true, false} {
 				r := rowReader{packText: packText{text: codec.Codec{In: rest}}, bits: codec.Codec{In: bits}}
-				if got := r.value(nil, wanted); wanted {
+				if got := r.Value(nil, wanted); wanted {
 					require.Equal(t, record, got)
 				}
 				require.False(t, r.text.Failed || r.bits.Failed)

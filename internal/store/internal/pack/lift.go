@@ -1,4 +1,4 @@
-package store
+package pack
 
 import (
 	"bytes"
@@ -98,8 +98,8 @@ func appendBits(dst, text []byte) ([]byte, bool) {
 	return dst, all < 32
 }
 
-// value undoes lift.
-func (r *rowReader) value(dst []byte, wanted bool) []byte {
+// Value undoes lift.
+func (r *rowReader) Value(dst []byte, wanted bool) []byte {
 	for {
 		head := r.text.ReadUint()
 		if piece := r.text.Read(head >> 2); wanted {

@@ -1,4 +1,4 @@
-package store
+package pack
 
 import (
 	"bytes"
@@ -6,29 +6,35 @@ import (
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
-// packWriters has one for each layout.
-type packWriters struct {
+// layoutWriters has one for each layout.
+type layoutWriters struct {
 	rows    rowWriter
 	columns columnWriter
 }
 
-func (w *packWriters) of(clusterVersion int) packWriter {
+func (w *layoutWriters) of(clusterVersion int) layoutWriter {
 	if clusterVersion >= version.PacksInColumns {
 		return &w.columns
 	}
 	return &w.rows
 }
 
-// packReaders has one for each layout.
-type packReaders struct {
+// readers has one for each layout.
+type readers struct {
 	rows    rowReader
 	columns columnReader
 }
 
 // of also returns the version that brought a pack's layout.
-func (r *packReaders) of(pack []byte) (packReader, int) {
+func (r *readers) of(pack []byte) (Reader, int) {
 	if bytes.HasPrefix(pack, []byte(columnsMark)) {
 		return &r.columns, version.PacksInColumns
 	}
 	return &r.rows, version.First
+}
+
+// Version returns the cluster version that brought a pack's layout.
+func Version(pack []byte) int {
+	_, since := new(readers).of(pack)
+	return since
 }

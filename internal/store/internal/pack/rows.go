@@ -1,4 +1,4 @@
-package store
+package pack
 
 import (
 	"encoding/binary"
@@ -36,12 +36,12 @@ func (r *rowReader) open(pack []byte) (size int, err error) {
 	return len(r.raw) + len(r.bits.In)/5*8, err
 }
 
-func (r *rowReader) failed() bool { return r.text.Failed || r.bits.Failed }
+func (r *rowReader) Failed() bool { return r.text.Failed || r.bits.Failed }
 
-func (r *rowReader) next() ([]byte, bool) {
+func (r *rowReader) Next() ([]byte, bool) {
 	if len(r.text.In) == 0 {
 		return nil, false
 	}
 	r.readPath()
-	return r.path, !r.failed()
+	return r.path, !r.Failed()
 }

@@ -1,4 +1,4 @@
-package store
+package pack
 
 import (
 	"bytes"
@@ -191,15 +191,15 @@ type columnReader struct {
 
 func (r *columnReader) open(pack []byte) (size int, err error) {
 	in := codec.Codec{In: pack[len(columnsMark):]}
-	size = int(min(in.ReadUint(), 2*packBytes))
+	size = int(min(in.ReadUint(), 2*FullBytes))
 	r.cids, r.dids, r.numbers, r.shapes = codec.Codec{In: in.ReadBytes()}, in.ReadBytes(), codec.Codec{In: in.ReadBytes()}, r.shapes[:0]
 	r.reset()
 	return size, r.decompress(in.In)
 }
 
-func (r *columnReader) failed() bool { return r.text.Failed || r.cids.Failed || r.numbers.Failed }
+func (r *columnReader) Failed() bool { return r.text.Failed || r.cids.Failed || r.numbers.Failed }
 
-func (r *columnReader) next() ([]byte, bool) {
+func (r *columnReader) Next() ([]byte, bool) {
 	if len(r.text.In) == 0 {
 		return nil, false
 	}
@@ -214,10 +214,10 @@ func (r *columnReader) next() ([]byte, bool) {
 		r.readPath()
 		r.notePath(r.path)
 	}
-	return r.path, !r.failed()
+	return r.path, !r.Failed()
 }
 
-func (r *columnReader) value(dst []byte, wanted bool) []byte {
+func (r *columnReader) Value(dst []byte, wanted bool) []byte {
 	in := &r.text
 	if r.shape == 0 {
 		r.shapes = append(r.shapes, in.In)
