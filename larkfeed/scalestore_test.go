@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/version"
 )
@@ -35,8 +36,8 @@ type modelStore struct {
 }
 
 func openModelStore(b *testing.B, shards int) *modelStore {
-	cache := store.NewScaledCache(int64(nodeShards / shards))
-	db, err := store.Open(store.Options{Dir: b.TempDir(), Logger: slog.Default(), Cache: cache})
+	cache := pebbledb.NewScaledCache(int64(nodeShards / shards))
+	db, err := pebbledb.Open(pebbledb.Options{Dir: b.TempDir(), Logger: slog.Default(), Cache: cache})
 	require.NoError(b, err)
 	s := &modelStore{db: db, shards: shards}
 	for shard := range store.Shard(shards) {
@@ -144,7 +145,7 @@ func (s *modelStore) view(shard store.Shard, fn func(store.View)) {
 	fn(store.View{Shard: shard, Reader: snapshot})
 }
 
-func (s *modelStore) bytes() uint64 { return store.DiskBytes(s.db) }
+func (s *modelStore) bytes() uint64 { return pebbledb.DiskBytes(s.db) }
 
 // settle returns once the store has had nothing to do for half a second, given so many bytes a second for spare merges.
 func (s *modelStore) settle(b *testing.B, spareRate int64) {

@@ -17,6 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/overlay"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // SalvageDirs is [Source.Salvage] from the data directories of nodes that are not running, and may be unable to. It changes none of their files.
@@ -64,7 +65,7 @@ func openDisk(dir string, log *slog.Logger) (*disk, error) {
 		return nil, err
 	}
 	fsys := overlay.New(vfs.Default)
-	db, err := store.OpenToSalvage(fsys, filepath.Join(dir, "data"), log)
+	db, err := pebbledb.OpenToSalvage(fsys, filepath.Join(dir, "data"), log)
 	if err != nil {
 		return nil, err
 	}

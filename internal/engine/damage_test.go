@@ -22,6 +22,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
@@ -266,7 +267,7 @@ func TestScrubDatesEveryRepoAndHostAndResumes(t *testing.T) {
 	p, err := w.node.local(0).Scrub()
 	require.NoError(t, err)
 	require.NoError(t, w.node.Close())
-	db, err := store.Open(store.Options{Dir: filepath.Join(w.cfg.Dir, "data"), Logger: w.cfg.Logger, Cache: store.NewCache(1 << 20)})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: filepath.Join(w.cfg.Dir, "data"), Logger: w.cfg.Logger, Cache: pebbledb.NewCache(1 << 20)})
 	require.NoError(t, err)
 	p.Running, p.Began, p.After = true, p.Began+1, "did:plc:h"
 	require.NoError(t, errors.Join(store.Shard(0).SaveScrub(db, p), db.Flush(), db.Close()))

@@ -38,6 +38,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -85,7 +86,7 @@ type Config struct {
 	Apps       []app.Config
 	LogLimits  shard.LogLimits // each has a default if zero
 	ScrubEvery time.Duration   // scrub.DefaultEvery if zero
-	EraseEvery time.Duration   // store.EraseEvery if zero
+	EraseEvery time.Duration   // pebbledb.EraseEvery if zero
 
 	// FitnessSlack is as in package replica.
 	FitnessSlack time.Duration
@@ -108,7 +109,7 @@ type Node struct {
 
 	cfg      Config
 	db       *pebble.DB
-	cache    *store.Cache
+	cache    *pebbledb.Cache
 	cluster  *cluster.Cluster
 	env      *shard.Env
 	hosts    *hosts.Service
@@ -125,8 +126,8 @@ type Node struct {
 	settings *settings.Service
 	damage   *scrub.Reports
 	scrub    *scrub.Service
-	eraser   store.Eraser
-	brake    store.Brake
+	eraser   pebbledb.Eraser
+	brake    pebbledb.Brake
 	erasures *erasure.Service
 	merger   *store.Merger
 	backups  *backup.Source
@@ -159,8 +160,8 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	n := &Node{cfg: cfg, env: env, wired: make(chan struct{}), started: time.Now(), damage: scrub.NewReports()}
 	env.OnDamage, env.Wall.Machine = n.damage.Add, cfg.Clock
 	env.Era, env.FinishDrop = n.era, n.finishDrop
-	n.cache = store.NewCache(cfg.CacheBytes)
-	n.db, err = store.Open(store.Options{
+	n.cache = pebbledb.NewCache(cfg.CacheBytes)
+	n.db, err = pebbledb.Open(pebbledb.Options{
 		Dir: filepath.Join(cfg.Dir, "data"), FS: disk, Reserve: replica.Reserve,
 		Cache: n.cache, Eraser: &n.eraser, Brake: &n.brake, Logger: cfg.Logger,
 		OnCorruption: n.damage.AddFile, OnBadCompaction: n.damage.AddCompaction,
@@ -259,7 +260,7 @@ func (n *Node) wire() {
 		}
 	}
 	member.OnUnreadable = func(s uint16, err error) {
-		if store.IsBadFile(err) {
+		if pebbledb.IsBadFile(err) {
 			n.scrub.FoundBadFile(int(s), err)
 		}
 	}
@@ -304,7 +305,7 @@ func (n *Node) wire() {
 func (n *Node) checkShards() error {
 	for s := range n.Shards() {
 		_, err := n.local(s).Header()
-		if store.IsBadFile(err) && n.scrub.HasPeers(s) {
+		if pebbledb.IsBadFile(err) && n.scrub.HasPeers(s) {
 			continue // It will be rebuilt.
 		}
 		if err = errors.Join(err, n.checkVersions(s)); err != nil {

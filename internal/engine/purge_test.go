@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -116,7 +117,7 @@ func TestAPurgeOfFormat1IsCompleted(t *testing.T) {
 	w.awaitRepo(did, func(info query.RepoInfo) bool { return !info.Loaded })
 	w.closeSettled()
 
-	db, err := store.Open(store.Options{Dir: filepath.Join(w.cfg.Dir, "data"), Logger: w.cfg.Logger})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: filepath.Join(w.cfg.Dir, "data"), Logger: w.cfg.Logger})
 	require.NoError(t, err)
 	v := store.View{Reader: db}
 	header, err := v.Header()

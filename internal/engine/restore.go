@@ -15,7 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/settings"
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -116,7 +116,7 @@ func Restore(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	db, err := store.Open(store.Options{Dir: filepath.Join(cfg.Dir, "data"), FS: cfg.FS, Cache: store.NewCache(cfg.CacheBytes), Logger: cfg.Logger})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: filepath.Join(cfg.Dir, "data"), FS: cfg.FS, Cache: pebbledb.NewCache(cfg.CacheBytes), Logger: cfg.Logger})
 	if err != nil {
 		return err
 	}

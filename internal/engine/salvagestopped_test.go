@@ -21,6 +21,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 func filesOf(t *testing.T, dir string) map[string]string {
@@ -51,7 +52,7 @@ func (w *world) restoreAside(file []byte) (dir string, revs map[string]atp.Rev) 
 	cfg := Config{Dir: w.t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: bytes.NewReader(file), Replicas: w.cfg.Replicas}
 	cfg.Exclusions = query.Exclusions{Erased: []string{}}
 	require.NoError(w.t, Restore(w.t.Context(), cfg))
-	db, err := store.Open(store.Options{Dir: filepath.Join(cfg.Dir, "data"), Cache: store.NewCache(cfg.CacheBytes), Logger: cfg.Logger})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: filepath.Join(cfg.Dir, "data"), Cache: pebbledb.NewCache(cfg.CacheBytes), Logger: cfg.Logger})
 	require.NoError(w.t, err)
 	defer db.Close()
 	revs = map[string]atp.Rev{}
@@ -155,7 +156,7 @@ func TestASalvageReadsTheDirectoryOfANodeThatCannotStart(t *testing.T) {
 		}},
 		"the log": {harm: func(dir string) { require.NoError(t, os.RemoveAll(dir+"/raft")) }, behind: true},
 		"the replica's own row": {harm: func(dir string) {
-			db, err := store.Open(store.Options{Dir: dir + "/data", Cache: store.NewCache(w.cfg.CacheBytes), Logger: w.cfg.Logger})
+			db, err := pebbledb.Open(pebbledb.Options{Dir: dir + "/data", Cache: pebbledb.NewCache(w.cfg.CacheBytes), Logger: w.cfg.Logger})
 			require.NoError(t, err)
 			require.NoError(t, errors.Join(db.Set([]byte("\x00\x00\x00s"), []byte("?"), pebble.NoSync), db.Flush(), db.Close()))
 		}, behind: true},

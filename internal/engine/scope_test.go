@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // rewrite stops the node and changes what its shards hold, as another version might have left it.
@@ -26,7 +27,7 @@ func (w *world) rewrite(change func(store.View, *store.Header, *store.Writes)) {
 	w.t.Helper()
 	shards := w.node.Shards()
 	w.closeSettled()
-	db, err := store.Open(store.Options{Dir: w.cfg.Dir + "/data", Cache: store.NewCache(1 << 20), Logger: w.cfg.Logger})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: w.cfg.Dir + "/data", Cache: pebbledb.NewCache(1 << 20), Logger: w.cfg.Logger})
 	require.NoError(w.t, err)
 	for s := range store.Shard(shards) {
 		v, writes := store.View{Shard: s, Reader: db}, s.NewWrites()

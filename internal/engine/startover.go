@@ -8,13 +8,13 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/replica"
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // startHealing is start, but a member that damage keeps from starting rejoins empty if its cluster can spare it.
 func startHealing(ctx context.Context, cfg Config, disk *replica.PatientFS) (*Node, error) {
 	n, damage := startOrRejoin(ctx, cfg, disk)
-	if !store.IsBadFile(damage) && !errors.Is(damage, cluster.ErrDamagedFile) {
+	if !pebbledb.IsBadFile(damage) && !errors.Is(damage, cluster.ErrDamagedFile) {
 		return n, damage
 	}
 	if err := cluster.GiveUpDisk(ctx, cfg.member(nil), filepath.Join(cfg.Dir, "data")); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // ErrNotErased refuses a report on an account that the operator has not erased.
@@ -80,7 +81,7 @@ func listOf(names []string) string {
 
 // describeNode says what keeps an erasure on this node's disk, or "" if nothing is left.
 func (s *Service) describeNode(_ context.Context, e erasure) (waitingFor string, _ error) {
-	if !s.holdsRows(e) && store.ReadWipes(s.cfg.DB).Done[e.Shard] >= e.Count {
+	if !s.holdsRows(e) && pebbledb.ReadWipes(s.cfg.DB).Done[e.Shard] >= e.Count {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for _, cache := range s.caches {

@@ -29,6 +29,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -37,10 +38,10 @@ type Config struct {
 	Cluster *cluster.Cluster
 	Views   *query.Views
 	DB      *pebble.DB
-	Eraser  *store.Eraser
+	Eraser  *pebbledb.Eraser
 	Merger  *store.Merger
 	Logger  *slog.Logger
-	// Every spaces the routine passes. It is store.EraseEvery if zero.
+	// Every spaces the routine passes. It is pebbledb.EraseEvery if zero.
 	Every time.Duration
 	// Patience is how long the Raft log is still kept for a node that is down.
 	Patience time.Duration
@@ -112,12 +113,12 @@ func (s *Service) Run(ctx context.Context) {
 
 // makePasses writes the store's files anew whenever that is due. It rests and yields as the scrub does.
 func (s *Service) makePasses(ctx context.Context) {
-	every := cmp.Or(s.cfg.Every, store.EraseEvery)
+	every := cmp.Or(s.cfg.Every, pebbledb.EraseEvery)
 	s.cfg.Eraser.Resume(s.cfg.DB)
 	for rest := time.Duration(0); pause(ctx, rest, s.passDue) && s.cfg.Yield() == nil; {
 		began := time.Now()
 		worked, err := s.cfg.Eraser.Step(ctx, s.cfg.DB, actor.At(began), every)
-		s.cramped.Store(errors.Is(err, store.ErrNoRoom))
+		s.cramped.Store(errors.Is(err, pebbledb.ErrNoRoom))
 		if rest = scrub.Rest * time.Since(began); !worked || err != nil {
 			rest = min(every, time.Minute)
 		}

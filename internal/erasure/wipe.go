@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -53,7 +54,7 @@ func (s *Service) watch(ctx context.Context) {
 
 // wipe carries on with the wipe in hand, or makes one for all the erasures that it can serve.
 func (s *Service) wipe(ctx context.Context) (leftOut error) {
-	w := store.ReadWipes(s.cfg.DB)
+	w := pebbledb.ReadWipes(s.cfg.DB)
 	if len(w.Doing) == 0 {
 		if leftOut = s.plan(ctx, &w); len(w.Doing) == 0 {
 			return leftOut
@@ -85,7 +86,7 @@ func (s *Service) recallDownloads(ctx context.Context) (stop context.CancelFunc)
 }
 
 // plan sets w.Doing to the erasures that the disk has yet to be rid of, once no live row holds anything of them.
-func (s *Service) plan(ctx context.Context, w *store.Wipes) (leftOut error) {
+func (s *Service) plan(ctx context.Context, w *pebbledb.Wipes) (leftOut error) {
 	counts := s.counts.CallWithin(ctx, struct{}{}, shardPatience) // Shards that do not answer are asked again.
 	w.Doing = map[int]uint32{}
 	for shard, count := range counts {
@@ -116,7 +117,7 @@ func (s *Service) holdsRows(e erasure) bool {
 	return dropped < e.Count
 }
 
-func (s *Service) dropAppRows(ctx context.Context, w *store.Wipes, e erasure) error {
+func (s *Service) dropAppRows(ctx context.Context, w *pebbledb.Wipes, e erasure) error {
 	if !s.holdsRows(e) {
 		return nil
 	}
@@ -147,7 +148,7 @@ func (s *Service) dropAppRows(ctx context.Context, w *store.Wipes, e erasure) er
 // finish sees the saved wipe through.
 func (s *Service) finish(ctx context.Context) error {
 	db := s.cfg.DB
-	w := store.ReadWipes(db)
+	w := pebbledb.ReadWipes(db)
 	s.waitingFor.Store("its data files to be written anew")
 	if err := s.cfg.Eraser.AwaitPass(ctx, db, w, s.recallDownloads); ctx.Err() != nil {
 		return ctx.Err()

@@ -11,11 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // Nothing merges this store's layers, which would drop the zeros.
 func TestAPageOfCountersEndsAmongZeros(t *testing.T) {
-	db, err := store.Open(store.Options{Dir: "data", FS: vfs.NewMem(), Cache: store.NewCache(1 << 20), Logger: slog.Default()})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Cache: pebbledb.NewCache(1 << 20), Logger: slog.Default()})
 	require.NoError(t, err)
 	defer db.Close()
 	v, app := store.View{Reader: db}, store.App{ID: 1}

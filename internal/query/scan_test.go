@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -42,7 +43,7 @@ type direct struct {
 func (d direct) Writes() (*store.Writes, error) { return d.writes, nil }
 
 func TestAShardStopsAmongHiddenEntriesOnceItsClientHasLeft(t *testing.T) {
-	db, err := store.Open(store.Options{Dir: "data", FS: vfs.NewMem(), Cache: store.NewCache(1 << 20), Logger: slog.Default()})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Cache: pebbledb.NewCache(1 << 20), Logger: slog.Default()})
 	require.NoError(t, err)
 	defer db.Close()
 	v, app := store.View{Reader: db}, store.App{ID: 1}

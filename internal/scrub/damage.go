@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -59,7 +60,7 @@ func (sv *Service) examine(ctx context.Context, who suspect) (f finding, err err
 			}
 		}
 		if f.Sound = failure == nil; !f.Sound {
-			f.BadFile, f.Why = store.IsBadFile(failure), failure.Error()
+			f.BadFile, f.Why = pebbledb.IsBadFile(failure), failure.Error()
 		}
 		return nil
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // ErrRepairing is for a repo whose damage is already known.
@@ -65,7 +66,7 @@ func (sv *Service) readFailed(s int, err error) error {
 	} else if !store.IsDamage(err) || errors.Is(err, ErrRepairing) {
 		return err
 	}
-	if sv.cfg.Reports.Add(s, "", err); store.IsBadFile(err) && sv.HasPeers(s) {
+	if sv.cfg.Reports.Add(s, "", err); pebbledb.IsBadFile(err) && sv.HasPeers(s) {
 		return fmt.Errorf("%w: %s", rpc.ErrRetry, err.Error())
 	}
 	return fmt.Errorf("%w: %s", store.ErrCorrupt, err.Error())

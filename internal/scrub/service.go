@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // Config is what the scrub needs of its node.
@@ -22,8 +23,8 @@ type Config struct {
 	Cluster *cluster.Cluster
 	DB      *pebble.DB
 	FS      vfs.FS // under DB
-	Cache   *store.Cache
-	Eraser  *store.Eraser
+	Cache   *pebbledb.Cache
+	Eraser  *pebbledb.Eraser
 	Reports *Reports
 	Logger  *slog.Logger
 	Every   time.Duration // DefaultEvery if zero

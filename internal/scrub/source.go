@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -35,7 +36,7 @@ type reading struct {
 // readsWhole reports whether every row of this node's replica can be read.
 func (sv *Service) readsWhole(ctx context.Context, s int) (bool, error) {
 	err := sv.readAll(ctx, s)
-	if store.IsBadFile(err) {
+	if pebbledb.IsBadFile(err) {
 		sv.FoundBadFile(s, err)
 		return false, nil
 	}
@@ -92,7 +93,7 @@ func (sv *Service) readAll(ctx context.Context, s int) error {
 // readFrom makes one step of a reading. The first sees to it that the disk is read, and not what memory has of it.
 func (sv *Service) readFrom(ctx context.Context, v store.View, r reading) (next []byte, err error) {
 	if r.from == nil {
-		if err := sv.cfg.Cache.CheckFiles(ctx, sv.cfg.DB, v.Shard); err != nil {
+		if err := sv.cfg.Cache.CheckFiles(ctx, sv.cfg.DB, uint16(v.Shard)); err != nil {
 			return nil, err
 		} else if !r.failed {
 			sv.cfg.Cache.Empty()
@@ -144,7 +145,7 @@ func (sv *Service) findSource(ctx context.Context, s int) error {
 func (sv *Service) withdrawReports() {
 	for syncx.Sleep(sv.ctx, recheckEvery) {
 		for s, damage := range sv.cfg.Reports.badRows.Range {
-			if store.IsBadFile(damage.(error)) && sv.readAll(sv.ctx, s.(int)) == nil {
+			if pebbledb.IsBadFile(damage.(error)) && sv.readAll(sv.ctx, s.(int)) == nil {
 				sv.cfg.Reports.badRows.Delete(s)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -15,7 +16,7 @@ const maxCutOutWait = 10 * time.Minute
 
 // cutOut removes a table's damaged blocks once their repos have been fetched again, unless the table goes first.
 func (sv *Service) cutOut(info pebble.DataCorruptionInfo) {
-	if store.InOwnRows(info) {
+	if pebbledb.InOwnRows(info) {
 		err := sv.cfg.Eraser.DropOwnRows(sv.ctx, sv.cfg.DB)
 		sv.cfg.Logger.Warn("this node's notes of its scrubs and wipes are damaged, so it begins those again", "file", info.Path, "err", err)
 		return
@@ -42,7 +43,7 @@ func (sv *Service) cutOut(info pebble.DataCorruptionInfo) {
 
 // mendTables ends a reading of a shard that has met no damage, with the blocks that no scan reads.
 func (sv *Service) mendTables(s int, pause func() error) {
-	mended, err := sv.cfg.Cache.MendTables(sv.ctx, sv.cfg.DB, store.Shard(s), pause)
+	mended, err := sv.cfg.Cache.MendTables(sv.ctx, sv.cfg.DB, uint16(s), pause)
 	for _, path := range mended {
 		sv.cfg.Logger.Warn("a table was damaged outside its rows, and has been written anew", "file", path)
 		sv.mended.Add(1)
@@ -50,7 +51,7 @@ func (sv *Service) mendTables(s int, pause func() error) {
 	if err != nil && sv.ctx.Err() == nil {
 		sv.cfg.Logger.Warn("a shard's tables could not all be checked and mended", "shard", s, "err", err)
 	}
-	if store.IsBadFile(err) {
+	if pebbledb.IsBadFile(err) {
 		sv.FoundBadFile(s, err)
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/pace"
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
@@ -33,7 +33,7 @@ func (l *lastingLead) Confirm(context.Context) error { return nil }
 // leadAlone runs a shard with no stream, in the caller's bubble, until the test ends.
 func leadAlone(t *testing.T, h Hosts, r Resolver) (*Leader, *lastingLead) {
 	logger := slog.New(slog.DiscardHandler)
-	db, err := store.Open(store.Options{Dir: "data", FS: vfs.NewMem(), Logger: logger})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Logger: logger})
 	require.NoError(t, err)
 	env := &Env{
 		DB: db, Shards: 1, Logger: logger, Pacer: pace.New(), Hosts: h, Resolver: r,

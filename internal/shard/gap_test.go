@@ -11,7 +11,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/pace"
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -19,7 +19,7 @@ import (
 func TestAWaitForTheExportIsNotTheNodesOwnDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		logger := slog.New(slog.DiscardHandler)
-		db, err := store.Open(store.Options{Dir: "data", FS: vfs.NewMem(), Logger: logger})
+		db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Logger: logger})
 		require.NoError(t, err)
 		defer db.Close()
 		env := &Env{

@@ -23,6 +23,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
@@ -108,7 +109,7 @@ func TestLeadersThatEachLoseTheirLastEntriesApplyEveryCommitOnce(t *testing.T) {
 				}
 				frames = append(frames, repos[did].Commit(verifytest.Put(fmt.Sprint("app.test.note/", seq), map[string]any{})).Frame(seq+1))
 			}
-			db, err := store.Open(store.Options{Dir: "data", FS: vfs.NewMem(), Logger: logger})
+			db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Logger: logger})
 			require.NoError(t, err)
 			defer db.Close()
 			view := store.View{Reader: db}

@@ -11,12 +11,13 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 func TestALeaderFindsTheStatesOfItsPredecessor(t *testing.T) {
 	const repos = 1000
 	did := func(i int) string { return fmt.Sprint("did:web:", i) }
-	db, err := store.Open(store.Options{Dir: "data", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	defer db.Close()
 	view := store.View{Shard: 3, Reader: db}

@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
@@ -33,7 +34,7 @@ func (a announced) Found(_ int, host string, _ bool) { a.hosts.Store(host, true)
 func withNamedHost(t *testing.T, dids int, test func(t *testing.T, l *Leader, restart func() *sync.Map), options ...func(*Env)) {
 	synctest.Test(t, func(t *testing.T) {
 		logger := slog.New(slog.DiscardHandler)
-		db, err := store.Open(store.Options{Dir: "data", FS: vfs.NewMem(), Logger: logger})
+		db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Logger: logger})
 		require.NoError(t, err)
 		defer db.Close()
 		var l *Leader

@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // A backup of a shard is two sections, each of Sets and range deletions in key order, which apply to the same section of its base.
@@ -147,7 +148,7 @@ func (b *Backup) encodeNote() error {
 }
 
 func (b *Backup) tryToRead(copyID uint64) {
-	if IsBadFile(b.view.scanValues(b.view.Shard.key(kv.TagPack).U64(copyID), nil, func(_, _ []byte) error { return nil })) {
+	if pebbledb.IsBadFile(b.view.scanValues(b.view.Shard.key(kv.TagPack).U64(copyID), nil, func(_, _ []byte) error { return nil })) {
 		b.unreadable.Add(copyID)
 	}
 }
@@ -268,7 +269,7 @@ func (b *Backup) writeReadable(out *backupWriter, id uint64) {
 
 // unlessExcused drops the error of a file, if it was met in a copy that is known to be unreadable.
 func (b *Backup) unlessExcused(id uint64, err error) error {
-	if b.unreadable.Contains(id) && IsBadFile(err) {
+	if b.unreadable.Contains(id) && pebbledb.IsBadFile(err) {
 		return nil
 	}
 	return err

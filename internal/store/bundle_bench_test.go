@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // BenchmarkOpenLayer reads one that is nearly full, in bundles and as format 3 stored it.
@@ -18,7 +19,7 @@ func BenchmarkOpenLayer(b *testing.B) {
 	const likes = 7000
 	post := func(i int) []byte { sum := sha256.Sum256(kv.Key(nil).U32(uint32(i))); return sum[:24] }
 	for _, layout := range []string{"bundles", "rows"} {
-		db, err := Open(Options{FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})
+		db, err := pebbledb.Open(pebbledb.Options{FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(b, err)
 		v, entry := View{0, db}, Shard(0).NewWrites()
 		stack, err := Restack(db, entry, 1)

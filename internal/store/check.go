@@ -12,17 +12,15 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// IsDamage reports whether err says that stored data is wrong, as against out of reach.
-func IsDamage(err error) bool { return errors.Is(err, ErrCorrupt) || IsBadFile(err) }
+// ErrCorrupt reports stored bytes that do not decode.
+var ErrCorrupt = errors.New("stored data is damaged")
 
-// IsBadFile reports whether err is a failed checksum, a bad sector or a lost file. Only that is known to be
-// this node's own: what the log delivered is the same on every replica.
-func IsBadFile(err error) bool {
-	return err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, errBadFile))
-}
+// IsDamage reports whether err says that stored data is wrong, as against out of reach.
+func IsDamage(err error) bool { return errors.Is(err, ErrCorrupt) || pebbledb.IsBadFile(err) }
 
 // Checked reads a repo's whole copy, and ends with ErrCorrupt unless that gives
 // the state's root. So nothing made from the entries may be shown before the end.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // A repair gives a repo a new copy and deletes the old one. But a compaction reads deleted rows too, and so may a
@@ -35,7 +36,7 @@ func FindBadBlocks(ctx context.Context, fs vfs.FS, info pebble.DataCorruptionInf
 	if !strings.HasSuffix(info.Path, ".sst") {
 		return nil
 	}
-	table, err := openTable(ctx, fs, info.Path)
+	table, err := pebbledb.OpenTable(ctx, fs, info.Path)
 	if err != nil {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 const damagedShard = Shard(3)
@@ -29,7 +30,7 @@ func badBlocksOf(t *testing.T, rows ...tableRow) []BadBlocks {
 	f, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), sstable.WriterOptions{
-		BlockSize: 1, Compression: sstable.NoCompression, MergerName: sumMerger.Name, TableFormat: sstable.TableFormatPebblev6,
+		BlockSize: 1, Compression: sstable.NoCompression, MergerName: pebbledb.SumMerger.Name, TableFormat: sstable.TableFormatPebblev6,
 	})
 	for _, r := range rows {
 		require.NoError(t, w.Set(keyOf(r), []byte(r.value)))

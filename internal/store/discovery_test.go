@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 var discoveredRepos = flag.Int("repos", 1_000_000, "how many repos BenchmarkDiscovery hears of")
@@ -25,8 +26,8 @@ var discoveredRepos = flag.Int("repos", 1_000_000, "how many repos BenchmarkDisc
 // three times in no order, and each time reads its state and writes it again.
 func BenchmarkDiscovery(b *testing.B) {
 	const shards, rows, rounds = 64, 128, 3
-	cache := NewCache(0)
-	db, err := Open(Options{Dir: b.TempDir(), Cache: cache, Logger: slog.New(slog.DiscardHandler)})
+	cache := pebbledb.NewCache(0)
+	db, err := pebbledb.Open(pebbledb.Options{Dir: b.TempDir(), Cache: cache, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(b, err)
 	defer db.Close()
 	var keeper sync.WaitGroup

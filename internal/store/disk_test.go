@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/memdisk"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // disk is one shard of a store in memory. Its last byte makes key.end carry.
@@ -28,7 +29,7 @@ func newDisk(t testing.TB, seed uint64) *disk {
 }
 
 func openDisk(t testing.TB, seed uint64, fs *memdisk.Disk) *disk {
-	db, err := Open(Options{Dir: "data", FS: fs, Cache: NewCache(64 << 20), Logger: slog.New(slog.DiscardHandler)})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: fs, Cache: pebbledb.NewCache(64 << 20), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	return &disk{View{0x01ff, db}, t, db, fs, rand.New(rand.NewPCG(seed, 0)), nil}

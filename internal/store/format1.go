@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // Format 1 published a large change's app rows as sorted Pebble batches, and then drained them into place.
@@ -60,7 +61,7 @@ type oldRows struct {
 // free adds a shard's, and has them compacted away once they are a fiftieth of the store. Pebble would
 // keep them for long. Doing so for each shard would rewrite the tables around it each time, which takes seconds.
 func (o *oldRows) free(ctx context.Context, db *pebble.DB, s Shard, bytes int64) error {
-	if o.shards, o.bytes = append(o.shards, s), o.bytes+bytes; uint64(o.bytes) < DiskBytes(db)/50 {
+	if o.shards, o.bytes = append(o.shards, s), o.bytes+bytes; uint64(o.bytes) < pebbledb.DiskBytes(db)/50 {
 		return nil
 	}
 	shards := slices.Sorted(slices.Values(o.shards))

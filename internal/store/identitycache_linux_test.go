@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // BenchmarkColdIdentities opens a store of 40M identities with nothing in the page cache, and reads them into memory as a
@@ -30,8 +31,8 @@ func BenchmarkColdIdentities(b *testing.B) {
 		raw = binary.BigEndian.AppendUint64(raw, (uint64(i)<<8|uint64(s))*0x9e3779b97f4a7c15)
 		return "did:plc:" + base32.HexEncoding.EncodeToString(append(raw, raw[4:7]...))
 	}
-	options := Options{Dir: b.TempDir(), Logger: slog.Default()}
-	db, err := Open(options)
+	options := pebbledb.Options{Dir: b.TempDir(), Logger: slog.Default()}
+	db, err := pebbledb.Open(options)
 	require.NoError(b, err)
 	for s := range Shard(shards) {
 		w, multikey := s.NewWrites(), make([]byte, multikeyBytes)
@@ -54,7 +55,7 @@ func BenchmarkColdIdentities(b *testing.B) {
 		require.NoError(b, errors.Join(unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close()))
 	}
 
-	db, err = Open(options)
+	db, err = pebbledb.Open(options)
 	require.NoError(b, err)
 	defer db.Close()
 	var caches [shards]IdentityCache

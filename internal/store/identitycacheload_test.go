@@ -8,11 +8,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 func TestFewReadsCompeteWithTheLoadOfIdentities(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		db, err := Open(Options{Dir: "data", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})
+		db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(t, err)
 		defer db.Close()
 		var c IdentityCache

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // stager drafts repos whose rows are shaped like those of a search index with counted, listed likes.
@@ -68,7 +69,7 @@ func BenchmarkStage(b *testing.B) {
 }
 
 func BenchmarkMerge(b *testing.B) {
-	db, err := Open(Options{Dir: b.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: b.TempDir(), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(b, err)
 	defer db.Close()
 	s := &stager{writes: Shard(0).NewWrites()}

@@ -9,13 +9,12 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
 	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 var (
@@ -137,15 +136,11 @@ func (m *merge) put(k, value []byte) error {
 	}
 	if m.table == nil {
 		path := m.FS.PathJoin(m.Dir, fmt.Sprintf("%d-%d.sst", m.output.id, len(m.paths)))
-		f, err := bufferedFS{m.FS}.Create(path, vfs.WriteCategoryUnspecified)
+		table, err := pebbledb.CreateTable(m.DB, m.FS, path, compression(m.writer.rows, m.writer.bytes))
 		if err != nil {
 			return err
 		}
-		m.paths = append(m.paths, path)
-		f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: writeBackBytes})
-		m.table = sstable.NewWriter(objstorageprovider.NewFileWritable(f), sstable.WriterOptions{
-			TableFormat: m.DB.TableFormat(), MergerName: sumMerger.Name, BlockSize: 8 << 10, Compression: compression(m.writer.rows, m.writer.bytes),
-		})
+		m.table, m.paths = table, append(m.paths, path)
 	}
 	m.size += len(k) + len(value)
 	return m.table.Set(k, value)

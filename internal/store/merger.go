@@ -16,6 +16,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -57,7 +58,7 @@ type Merger struct {
 	pressed  sync.Map // Shard -> *atomic.Int32; see DropPurged
 	failures atomic.Int64
 	merged   atomic.Bool // since the last reclaiming
-	loan     loan
+	loan     pebbledb.Loan
 	oldRows  oldRows // belongs to the one worker that rewrites
 
 	// The rest belongs to Run.
@@ -254,7 +255,7 @@ func (m *Merger) plan(workerPools []*workerPool, start func(*merge, Guard)) {
 		}
 	}
 	// The inputs stay until a flush and the next reclaiming.
-	m.loan.note(uint64(m.runningBytes()), 2*reclaimEvery)
+	m.loan.Note(uint64(m.runningBytes()), 2*reclaimEvery)
 	status.Merges = len(m.running)
 	m.status.Store(&status)
 }
@@ -279,7 +280,7 @@ func (m *Merger) runningBytes() (bytes int64) {
 }
 
 // Borrowed is the most of the disk that merges will soon give back.
-func (m *Merger) Borrowed() uint64 { return m.loan.bytes() }
+func (m *Merger) Borrowed() uint64 { return m.loan.Bytes() }
 
 // choose returns the first candidate's plan, or for spare merges the best of all.
 func choose(candidates []*candidate, u urgency, room int64) (chosen *candidate, best plan) {

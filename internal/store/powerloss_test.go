@@ -14,6 +14,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // The disk is copied before each sync of a store that opens, merges twice and flushes.
@@ -41,7 +42,7 @@ func TestPowerLossAtEachSyncOfAMerge(t *testing.T) {
 		}
 		return nil
 	}))
-	db, err := Open(Options{Dir: "data", FS: watched, Cache: NewCache(8 << 20), Logger: slog.New(slog.DiscardHandler)})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: watched, Cache: pebbledb.NewCache(8 << 20), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	m := newAppModel(&disk{View{before.Shard, db}, t, db, fs, before.rng, nil})
 	require.NoError(t, m.mergeOf(1, 4).run(t.Context(), unguarded))

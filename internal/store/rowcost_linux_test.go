@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -90,7 +91,7 @@ func (m *rowModel) phase(b *testing.B, unit string, n int, step func(w *Writes, 
 
 func BenchmarkRowsAtDepth(b *testing.B) {
 	for b.Loop() {
-		db, err := Open(Options{Dir: b.TempDir(), Cache: NewScaledCache(int64(64 / *modelShards)), Logger: slog.New(slog.DiscardHandler)})
+		db, err := pebbledb.Open(pebbledb.Options{Dir: b.TempDir(), Cache: pebbledb.NewScaledCache(int64(64 / *modelShards)), Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(b, err)
 		m, repos := &rowModel{db: db, noise: rand.NewChaCha8([32]byte{})}, *modelRepos
 		for round, unit := range []string{"key", "listing"} {
@@ -128,7 +129,7 @@ func BenchmarkRowsAtDepth(b *testing.B) {
 				must(err)
 			}
 		})
-		b.ReportMetric(float64(DiskBytes(db))/float64(repos), "kept-B/repo")
+		b.ReportMetric(float64(pebbledb.DiskBytes(db))/float64(repos), "kept-B/repo")
 		began, reads := time.Now(), 0
 		for repo := 0; repo < repos; repo, reads = repo+40**modelShards, reads+1 {
 			did, _ := m.states(repo)

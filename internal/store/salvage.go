@@ -16,6 +16,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // A salvage copies a replica whose only damage is in packs as any backup does. Of another it makes a sound shard that knows less:
@@ -87,7 +88,7 @@ func (s *Salvage) Write(ctx context.Context, v View, scan ScanFunc, put func([]b
 
 // WriteEmpty is Write for [NothingLeft].
 func (s *Salvage) WriteEmpty(shard Shard, put func([]byte) error) error {
-	db, err := Open(Options{FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})
+	db, err := pebbledb.Open(pebbledb.Options{FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}

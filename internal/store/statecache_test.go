@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 func TestACachedStateIsTheLastOneWritten(t *testing.T) {
@@ -58,7 +59,7 @@ func TestOnlyTheStatesOfActiveReposStayCached(t *testing.T) {
 }
 
 func TestFillingTheCacheNeverHidesALaterWrite(t *testing.T) {
-	db, err := Open(Options{Dir: "data", FS: vfs.NewMem(), Cache: NewCache(1 << 20), Logger: slog.New(slog.DiscardHandler)})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Cache: pebbledb.NewCache(1 << 20), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	defer db.Close()
 	const did = "did:web:stored"

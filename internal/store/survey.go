@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // NamedLosses bounds each list of DIDs that tells a person of a loss.
@@ -255,7 +256,7 @@ func (r unfiltered) Get(k []byte) ([]byte, io.Closer, error) {
 	if err != nil {
 		return nil, nil, err
 	} else if !it.First() {
-		if err := it.Close(); !IsBadFile(err) {
+		if err := it.Close(); !pebbledb.IsBadFile(err) {
 			return nil, nil, cmp.Or(err, pebble.ErrNotFound)
 		}
 		return r.Reader.Get(k) // That stops at the newest value, where a seek reads the older tables too.

@@ -27,14 +27,7 @@ func (v View) get(k []byte, fn func(value []byte) error) (found bool, err error)
 	return kv.Get(v.Reader, k, fn)
 }
 
-// copyOf returns k's value, or nil if it has none.
-func (v View) copyOf(k []byte) (value []byte, err error) {
-	_, err = v.get(k, func(b []byte) error {
-		value = append([]byte{}, b...)
-		return nil
-	})
-	return value, err
-}
+func (v View) copyOf(k []byte) ([]byte, error) { return kv.CopyOf(v.Reader, k) }
 
 // errStop ends a scan early without an error.
 var errStop = errors.New("stop")

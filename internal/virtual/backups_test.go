@@ -34,6 +34,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/memnet"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -130,7 +131,7 @@ func (a *archived) found(restoreFrom string) (revs map[string]atp.Rev) {
 
 // revsOn also checks the records against their roots.
 func (a *archived) revsOn(cfg engine.Config) map[string]atp.Rev {
-	db, err := store.Open(store.Options{Dir: "/data/data", FS: cfg.FS, Cache: store.NewCache(cfg.CacheBytes), Logger: cfg.Logger})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: "/data/data", FS: cfg.FS, Cache: pebbledb.NewCache(cfg.CacheBytes), Logger: cfg.Logger})
 	require.NoError(a.t, err)
 	defer db.Close()
 	revs := map[string]atp.Rev{}

@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -27,7 +28,7 @@ type Records map[string]string
 
 // NewStore returns a store in memory, which shards can share.
 func NewStore(tb testing.TB) *pebble.DB {
-	db, err := store.Open(store.Options{Dir: "data", FS: vfs.NewMem(), Cache: store.NewCache(8 << 20), Logger: slog.New(slog.DiscardHandler)})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Cache: pebbledb.NewCache(8 << 20), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(tb, err)
 	tb.Cleanup(func() { require.NoError(tb, db.Close()) })
 	return db

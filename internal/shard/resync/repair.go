@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -184,7 +185,7 @@ func (s *Shard) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, 
 		}
 		record, err := x.Block(undo[path])
 		if err != nil && keeps(path) {
-			if store.IsBadFile(readErr) {
+			if pebbledb.IsBadFile(readErr) {
 				return fmt.Errorf("%w: %s: %w", errRecordLost, path, readErr)
 			}
 			return fmt.Errorf("%w: %s", errRecordLost, path)
@@ -224,6 +225,6 @@ func (s *Shard) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, 
 // whether trying again is hopeless. A file that could not be read may be readable next time.
 func irreparable(err error) (is, hopeless bool) {
 	lost := errors.Is(err, errRecordLost) || store.IsDamage(err)
-	hopeless = lost && !store.IsBadFile(err)
+	hopeless = lost && !pebbledb.IsBadFile(err)
 	return lost || errors.Is(err, errNoWayBack) || errors.Is(err, verify.ErrMalformed) || errors.Is(err, actor.ErrNotNewer), hopeless
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 const repos = 5*pageRepos + 1
@@ -21,7 +22,7 @@ const repos = 5*pageRepos + 1
 func didOf(i int) string { return fmt.Sprintf("did:plc:%05d", i) }
 
 func mustShard(t *testing.T) store.View {
-	db, err := store.Open(store.Options{Dir: "data", FS: vfs.NewMem(), Cache: store.NewCache(1 << 20), Logger: slog.New(slog.DiscardHandler)})
+	db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Cache: pebbledb.NewCache(1 << 20), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	w, b := store.Shard(0).NewWrites(), db.NewBatch()

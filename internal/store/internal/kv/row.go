@@ -49,3 +49,12 @@ func Get(r pebble.Reader, k []byte, fn func(value []byte) error) (found bool, er
 	}
 	return true, fn(value)
 }
+
+// CopyOf returns k's value, or nil if it has none.
+func CopyOf(r pebble.Reader, k []byte) (value []byte, err error) {
+	_, err = Get(r, k, func(b []byte) error {
+		value = append([]byte{}, b...)
+		return nil
+	})
+	return value, err
+}

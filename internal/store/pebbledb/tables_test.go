@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"log/slog"
@@ -27,10 +27,10 @@ func TestACheckFindsDamageToFilesThatAreOpen(t *testing.T) {
 			o := Options{Dir: t.TempDir(), Cache: NewCache(1 << 20), Logger: slog.New(slog.DiscardHandler)}
 			db, err := Open(o)
 			require.NoError(t, err)
-			for s := range Shard(2) {
-				require.NoError(t, db.Set(s.key(kv.TagPack).U64(1), make([]byte, 2000), pebble.NoSync))
+			for s := range uint16(2) {
+				require.NoError(t, db.Set(kv.AppendPrefix(nil, s, kv.TagPack).U64(1), make([]byte, 2000), pebble.NoSync))
 				require.NoError(t, db.Flush())
-				_, err := View{s, db}.ReadThrough(nil, true)
+				err := scanAll(db)
 				require.NoError(t, err)
 			}
 			require.NoError(t, o.Cache.CheckFiles(t.Context(), db, 0))

@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"bytes"
@@ -43,16 +43,18 @@ func TestAPassTakesDeletedValuesOffTheDisk(t *testing.T) {
 	// for Pebble to act on. Small ones are in tables and large ones in blob files.
 	values := map[string][]byte{}
 	var gone []kv.Key
-	for s := range Shard(2*eraseTables + 1) {
+	for s := range uint16(2*eraseTables + 1) {
 		for i := range uint64(100) {
-			k, value := s.key(kv.TagPack).U64(i), make([]byte, 100+i%2*2000)
+			k, value := kv.AppendPrefix(nil, s, kv.TagPack).U64(i), make([]byte, 100+i%2*2000)
 			rand.Read(value)
 			require.NoError(t, db.Set(k, value, pebble.NoSync))
 			if values[string(k)] = value; i == 50 || i == 51 {
 				gone = append(gone, k)
 			}
 		}
-		compact := func() { require.NoError(t, db.Compact(t.Context(), s.key(0), s.key(0xff), false)) }
+		compact := func() {
+			require.NoError(t, db.Compact(t.Context(), kv.AppendPrefix(nil, s, 0), kv.AppendPrefix(nil, s, 0xff), false))
+		}
 		compact()
 		backup := db.NewSnapshot()
 		for _, k := range gone[len(gone)-2:] {
@@ -82,7 +84,7 @@ func TestAPassTakesDeletedValuesOffTheDisk(t *testing.T) {
 		delete(values, string(k))
 	}
 	for k, want := range values {
-		have, err := View{Reader: db}.copyOf([]byte(k))
+		have, err := kv.CopyOf(db, []byte(k))
 		require.NoError(t, err)
 		require.Equal(t, want, have)
 	}
@@ -96,10 +98,12 @@ func TestAPassRewritesATableOfOneKey(t *testing.T) {
 	db, err := Open(o)
 	require.NoError(t, err)
 	defer db.Close()
-	s, kept, gone := Shard(0), make([]byte, 2000), make([]byte, 2000)
+	s, kept, gone := uint16(0), make([]byte, 2000), make([]byte, 2000)
 	rand.Read(kept)
 	rand.Read(gone)
-	compact := func() { require.NoError(t, db.Compact(t.Context(), s.key(0), s.key(0xff), false)) }
+	compact := func() {
+		require.NoError(t, db.Compact(t.Context(), kv.AppendPrefix(nil, s, 0), kv.AppendPrefix(nil, s, 0xff), false))
+	}
 	require.NoError(t, db.Set(imageKey(1), kept, pebble.NoSync))
 	require.NoError(t, db.Set(imageKey(2), gone, pebble.NoSync))
 	compact()
@@ -112,7 +116,7 @@ func TestAPassRewritesATableOfOneKey(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.NoError(t, o.Eraser.AwaitPass(t.Context(), db, ReadWipes(db), unhurried))
-	have, err := View{Reader: db}.copyOf(imageKey(1))
+	have, err := kv.CopyOf(db, imageKey(1))
 	require.NoError(t, err)
 	require.Equal(t, kept, have)
 }

@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"context"
@@ -26,7 +26,7 @@ func (c *Cache) checkDescription() error {
 	}
 	text, err := readFile(c.files.FS, desc.OptionsFilename)
 	if err == nil {
-		err = (&pebble.Options{Comparer: pebble.DefaultComparer, Merger: sumMerger}).CheckCompatibility(c.dir, string(text))
+		err = (&pebble.Options{Comparer: pebble.DefaultComparer, Merger: SumMerger}).CheckCompatibility(c.dir, string(text))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", desc.OptionsFilename, err)
@@ -53,7 +53,7 @@ func (c *Cache) checkMembership(ctx context.Context, db *pebble.DB) (err error) 
 	inBlobs := false
 	for _, info := range tables {
 		path := c.files.PathJoin(c.dir, info.BackingSSTNum.String()+".sst")
-		table, err := openTable(ctx, c.files.FS, path)
+		table, err := OpenTable(ctx, c.files.FS, path)
 		if err == nil {
 			err = errors.Join(table.ValidateBlockChecksums(), table.Close())
 		}

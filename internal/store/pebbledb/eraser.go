@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"bytes"
@@ -54,7 +54,7 @@ func newPass(now actor.Time) erasure { return erasure{Began: now, From: []byte{0
 
 // readOwn decodes one of the node's own rows. It leaves a zero value if that fails, since saving it again is the cure.
 func readOwn[T any](db *pebble.DB, k []byte) (row T) {
-	if _, err := (View{Reader: db}).get(k, func(value []byte) error { return cbor.Unmarshal(value, &row) }); err != nil {
+	if _, err := kv.Get(db, k, func(value []byte) error { return cbor.Unmarshal(value, &row) }); err != nil {
 		return *new(T)
 	}
 	return row
@@ -62,7 +62,9 @@ func readOwn[T any](db *pebble.DB, k []byte) (row T) {
 
 func saveOwn(db *pebble.DB, k []byte, row any) error {
 	value, err := cbor.Marshal(row)
-	must(err)
+	if err != nil {
+		return err
+	}
 	return db.Set(k, value, pebble.NoSync)
 }
 

@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"errors"
@@ -29,7 +29,7 @@ func OpenToSalvage(fsys vfs.FS, dir string, log *slog.Logger) (*pebble.DB, error
 	ignore := func(pebble.DataCorruptionInfo) {} // The read fails.
 	checked := &blobCheckingFS{FS: fsys, report: ignore, openBlobs: new(sync.Map)}
 	opts := &pebble.Options{
-		FS: lostTablesFS{checked}, Merger: sumMerger, Logger: pebbleLogger{log}, EventListener: &pebble.EventListener{DataCorruption: ignore},
+		FS: lostTablesFS{checked}, Merger: SumMerger, Logger: pebbleLogger{log}, EventListener: &pebble.EventListener{DataCorruption: ignore},
 		DisableWAL: true, DisableAutomaticCompactions: true, DisableConsistencyCheck: true, DisableTableStats: true,
 		CacheSize: 512 << 20, MemTableSize: 64 << 20, L0StopWritesThreshold: math.MaxInt32, ReadOnly: true,
 	}

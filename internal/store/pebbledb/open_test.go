@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"bytes"
@@ -29,7 +29,7 @@ type image map[string][]byte
 
 const imageValues = 40
 
-func imageKey(i int) kv.Key { return Shard(0).key(kv.TagPack).U64(uint64(i)) }
+func imageKey(i int) kv.Key { return kv.AppendPrefix(nil, 0, kv.TagPack).U64(uint64(i)) }
 
 // writtenImage has several tables and blob files, and a manifest with several records.
 func writtenImage(t *testing.T) image {
@@ -109,10 +109,22 @@ func (d image) requireRefused(t *testing.T, why ...any) error {
 	return err
 }
 
+// scanAll reads every value, as a scrub does.
+func scanAll(db *pebble.DB) error {
+	it, err := db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok && err == nil; ok = err == nil && it.Next() {
+		_, err = it.ValueAndErr()
+	}
+	return errors.Join(err, it.Close())
+}
+
 // readAll returns how many values can be read, and demands that damage keeps the others.
 func readAll(t *testing.T, db *pebble.DB) (sound int) {
 	for i := range imageValues {
-		found, err := View{0, db}.get(imageKey(i), func([]byte) error { return nil })
+		found, err := kv.Get(db, imageKey(i), func([]byte) error { return nil })
 		if require.True(t, err == nil || IsBadFile(err), "%v", err); found && err == nil {
 			sound++
 		}
@@ -203,7 +215,7 @@ func TestABlobFileIsRewrittenUnlessItIsDamaged(t *testing.T) {
 			}
 			require.NoError(t, db.Compact(t.Context(), imageKey(0), imageKey(imageValues), false))
 			time.Sleep(time.Minute + time.Second)
-			require.NoError(t, db.Set(Shard(1).key(kv.TagPack), nil, pebble.NoSync)) // A flush has Pebble look for work.
+			require.NoError(t, db.Set(kv.AppendPrefix(nil, 1, kv.TagPack), nil, pebble.NoSync)) // A flush has Pebble look for work.
 			require.NoError(t, db.Flush())
 			time.Sleep(time.Minute / 2)
 

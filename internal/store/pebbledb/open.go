@@ -1,21 +1,8 @@
-// Package store lays a shard's data out in Pebble.
+// Package pebbledb opens a node's Pebble database and looks after its files. It knows where a shard's keys lie, but not what its rows mean.
 //
-// A [View] reads, and a [Writes] collects a batch that the shard's leader sends
-// through its Raft log. A [Merger] rearranges one replica's app rows by itself.
-//
-// Three things are too large for one batch, and each becomes visible through
-// one small write instead:
-//
-//   - A repo's records go into the packs of a new copy, which nobody reads
-//     until the repo's state names it.
-//   - An app's rows go into the sorted blocks of a stage, which becomes one of
-//     the layers that readers merge. See layer.go.
-//   - An app's log items go into a run, which one row of the log points to.
-//
-// All three are named by a number that is never reused. Until publication an
-// intent row marks it, so that a new leader can delete what its predecessor
-// left half written.
-package store
+// Wrappers of the file system turn damage into errors where Pebble would panic or delete files, and keep compactions from filling
+// the disk. A [Cache] follows the data's size and checks the files, a [Brake] calls compactions off, and an [Eraser] takes deleted rows off the disk.
+package pebbledb
 
 import (
 	"bytes"
@@ -23,7 +10,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -39,12 +25,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/files"
-	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
-
-// ErrCorrupt reports stored bytes that do not decode.
-var ErrCorrupt = errors.New("stored data is damaged")
 
 // mostTableBytes bounds a table's filter, which a read that misses the cache must load whole.
 const mostTableBytes = 64 << 20
@@ -95,7 +77,7 @@ func Open(o Options) (*pebble.DB, error) {
 		BytesPerSync:                writeBackBytes,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		Merger:                      sumMerger,
+		Merger:                      SumMerger,
 		Logger:                      pebbleLogger{o.Logger},
 		Cache:                       o.Cache.blocks,
 		MemTableSize:                uint64(o.Cache.memTableBytes),
@@ -175,23 +157,6 @@ func diskBytes(m *pebble.Metrics) uint64 {
 	// Pebble 2.1 starts its count of local blob files from zero at every Open.
 	m.BlobFiles.Local.LiveSize = m.BlobFiles.LiveSize
 	return m.DiskSpaceUsage()
-}
-
-// sumMerger adds up signed varints, so that a counter changes without a read.
-var sumMerger = &pebble.Merger{
-	Name: "atmirror.sum",
-	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
-		s := sum(codec.Varint(value))
-		return &s, nil
-	},
-}
-
-type sum int64
-
-func (s *sum) MergeNewer(value []byte) error { *s += sum(codec.Varint(value)); return nil }
-func (s *sum) MergeOlder(value []byte) error { return s.MergeNewer(value) }
-func (s *sum) Finish(bool) ([]byte, io.Closer, error) {
-	return binary.AppendVarint(nil, int64(*s)), nil, nil
 }
 
 // backgroundErrors logs one in ten seconds, since Pebble tries a failed compaction again at once.

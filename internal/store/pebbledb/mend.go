@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"context"
@@ -18,8 +18,8 @@ import (
 
 // MendTables checks the derived blocks of a shard's tables, has each table with a damaged one written anew, and returns
 // their paths. It calls pause after each table, and stops if that fails. The shard's rows must be readable.
-func (c *Cache) MendTables(ctx context.Context, db *pebble.DB, s Shard, pause func() error) (mended []string, err error) {
-	tables, err := s.tables(db)
+func (c *Cache) MendTables(ctx context.Context, db *pebble.DB, shard uint16, pause func() error) (mended []string, err error) {
+	tables, err := shardTables(db, shard)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func partsOf(db *pebble.DB, table pebble.SSTableInfo) ([]pebble.SSTableInfo, err
 
 // derivedBlocksAreSound fails if it cannot find them.
 func derivedBlocksAreSound(ctx context.Context, fsys vfs.FS, path string) (bool, error) {
-	table, err := openTable(ctx, fsys, path)
+	table, err := OpenTable(ctx, fsys, path)
 	if err != nil {
 		return false, err
 	}

@@ -1,20 +1,20 @@
-package store
+package pebbledb
 
 import (
 	"sync"
 	"time"
 )
 
-// loan is the disk space that some work holds for a while. It is given back a little after the work
+// Loan is the disk space that some work holds for a while. It is given back a little after the work
 // has ended, once the inputs or the abandoned outputs are deleted. So a loan remembers its recent peak.
-type loan struct {
+type Loan struct {
 	mu    sync.Mutex
 	peak  uint64
 	until time.Time
 }
 
-// note says what is held now, and for how long that may stay on the disk.
-func (l *loan) note(bytes uint64, lingers time.Duration) {
+// Note says what is held now, and for how long that may stay on the disk.
+func (l *Loan) Note(bytes uint64, lingers time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if now := time.Now(); bytes >= l.peak || !now.Before(l.until) {
@@ -22,7 +22,8 @@ func (l *loan) note(bytes uint64, lingers time.Duration) {
 	}
 }
 
-func (l *loan) bytes() uint64 {
+// Bytes is what may still be on the disk.
+func (l *Loan) Bytes() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if time.Now().Before(l.until) {

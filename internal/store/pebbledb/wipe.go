@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -94,7 +95,7 @@ func (e *Eraser) AwaitPass(ctx context.Context, db *pebble.DB, w Wipes, hurry fu
 	}
 	oldest, _, err := e.numbered("", ".blob")
 	// If the wipe's row is lost, so may the pass's have been, which then only seemed to end.
-	kept, unread := View{Reader: db}.get(wipesKey, func([]byte) error { return nil })
+	kept, unread := kv.Get(db, wipesKey, func([]byte) error { return nil })
 	if err == nil && (pass.Failed || !kept || unread != nil || oldest != 0 && oldest <= w.LastBlob) {
 		return errPassIncomplete
 	}

@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"context"
@@ -21,6 +21,12 @@ import (
 const blobSuffix = ".blob"
 
 var errBadFile = errors.New("a file of the data store is missing or damaged")
+
+// IsBadFile reports whether err is a failed checksum, a bad sector or a lost file. Only that is known to be
+// this node's own: what the log delivered is the same on every replica.
+func IsBadFile(err error) bool {
+	return err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, errBadFile))
+}
 
 // blobCheckingFS finds a blob file that is missing or damaged before Pebble does. Pebble 2.1 panics
 // if it meets that as it opens or rewrites the file, and otherwise tells only the reader.

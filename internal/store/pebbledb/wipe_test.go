@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"bytes"
@@ -43,11 +43,11 @@ func TestAWipeWaitsForReadersAndLeavesNoKeyOrValue(t *testing.T) {
 		return b
 	}
 	for i := range uint64(50) {
-		require.NoError(t, db.Set(Shard(0).key(kv.TagPack).U64(i), random(), pebble.NoSync))
+		require.NoError(t, db.Set(kv.AppendPrefix(nil, 0, kv.TagPack).U64(i), random(), pebble.NoSync))
 	}
 	// The key is its table's last, so the manifest has it too.
 	word, value := rand.Text(), random()
-	k := Shard(0).key(kv.TagOpened).Str(word)
+	k := kv.AppendPrefix(nil, 0, kv.TagOpened).Str(word)
 	require.NoError(t, db.Set(k, value, pebble.NoSync))
 	require.NoError(t, db.Flush())
 	require.True(t, slices.ContainsFunc(filesWith(word), func(name string) bool { return name[0] == 'M' }))

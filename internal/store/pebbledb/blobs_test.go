@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"log/slog"
@@ -25,11 +25,11 @@ func TestALostOrShortBlobFileFailsTheReadAndNotTheProcess(t *testing.T) {
 			var reported atomic.Bool
 			dir := t.TempDir()
 			db, err := Open(Options{Dir: dir, Logger: slog.New(slog.DiscardHandler), OnCorruption: func(info pebble.DataCorruptionInfo) {
-				reported.Store(Shard(0).Overlaps(info))
+				reported.Store(info.Bounds.Start == nil) // Then every shard is examined.
 			}})
 			require.NoError(t, err)
 			defer db.Close()
-			k, value := Shard(0).key(kv.TagPack), make([]byte, 4000)
+			k, value := kv.AppendPrefix(nil, 0, kv.TagPack), make([]byte, 4000)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 			require.NoError(t, db.Set(k, value, pebble.NoSync))
 			require.NoError(t, db.Flush())
@@ -38,7 +38,7 @@ func TestALostOrShortBlobFileFailsTheReadAndNotTheProcess(t *testing.T) {
 			require.Len(t, files, 1)
 			require.NoError(t, harm(files[0]))
 
-			_, _, err = View{0, db}.first(k, nil)
+			err = scanAll(db)
 			require.True(t, IsBadFile(err), "%v", err)
 			require.True(t, reported.Load())
 		})

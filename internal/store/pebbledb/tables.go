@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,8 +20,20 @@ import (
 // the next, so less would leave a fast disk idle. More would stand longer in front of the log's syncs on a slow one.
 const writeBackBytes = 2 << 20
 
-// openTable reads a table's metadata, past every cache of the store.
-func openTable(ctx context.Context, fsys vfs.FS, path string) (*sstable.Reader, error) {
+// CreateTable begins a table for db to ingest.
+func CreateTable(db *pebble.DB, fsys vfs.FS, path string, compression *sstable.CompressionProfile) (*sstable.Writer, error) {
+	f, err := bufferedFS{fsys}.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: writeBackBytes})
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(f), sstable.WriterOptions{
+		TableFormat: db.TableFormat(), MergerName: SumMerger.Name, BlockSize: 8 << 10, Compression: compression,
+	}), nil
+}
+
+// OpenTable reads a table's metadata, past every cache of the store.
+func OpenTable(ctx context.Context, fsys vfs.FS, path string) (*sstable.Reader, error) {
 	f, err := fsys.Open(path)
 	if err != nil {
 		return nil, err
@@ -30,7 +43,7 @@ func openTable(ctx context.Context, fsys vfs.FS, path string) (*sstable.Reader, 
 		f.Close()
 		return nil, err
 	}
-	table, err := sstable.NewReader(ctx, readable, sstable.ReaderOptions{Merger: sumMerger})
+	table, err := sstable.NewReader(ctx, readable, sstable.ReaderOptions{Merger: SumMerger})
 	if err != nil {
 		readable.Close()
 	}
@@ -39,8 +52,8 @@ func openTable(ctx context.Context, fsys vfs.FS, path string) (*sstable.Reader, 
 
 // CheckFiles opens a shard's files afresh. The store keeps them open, with their metadata,
 // so it may find only at its next start that one is damaged there, or is gone.
-func (c *Cache) CheckFiles(ctx context.Context, db *pebble.DB, s Shard) error {
-	return c.reopen(ctx, db, s.tables)
+func (c *Cache) CheckFiles(ctx context.Context, db *pebble.DB, shard uint16) error {
+	return c.reopen(ctx, db, func(db *pebble.DB) ([]pebble.SSTableInfo, error) { return shardTables(db, shard) })
 }
 
 func (c *Cache) reopen(ctx context.Context, db *pebble.DB, list func(*pebble.DB) ([]pebble.SSTableInfo, error)) error {
@@ -50,7 +63,7 @@ func (c *Cache) reopen(ctx context.Context, db *pebble.DB, list func(*pebble.DB)
 	}
 	for _, info := range tables {
 		path := c.files.PathJoin(c.dir, info.BackingSSTNum.String()+".sst")
-		table, err := openTable(ctx, c.files.FS, path)
+		table, err := OpenTable(ctx, c.files.FS, path)
 		if err == nil {
 			table.Close()
 			continue
@@ -69,9 +82,9 @@ func (c *Cache) reopen(ctx context.Context, db *pebble.DB, list func(*pebble.DB)
 	return nil
 }
 
-func (s Shard) tables(db *pebble.DB) (all []pebble.SSTableInfo, _ error) {
+func shardTables(db *pebble.DB, shard uint16) (all []pebble.SSTableInfo, _ error) {
 	for _, tag := range kv.SpanStarts {
-		prefix := s.key(tag)[:2]
+		prefix := kv.AppendPrefix(nil, shard, tag)[:2]
 		levels, err := db.SSTables(pebble.WithKeyRangeFilter(prefix, prefix.End()))
 		if err != nil {
 			return nil, err

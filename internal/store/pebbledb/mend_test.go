@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"testing"
@@ -13,7 +13,7 @@ func TestDamageAnywhereInATableIsFoundOrMended(t *testing.T) {
 	t.Parallel()
 	d := writtenImage(t)
 	name := d.last(".sst")
-	table, err := openTable(t.Context(), d.mount(t).FS, "data/"+name)
+	table, err := OpenTable(t.Context(), d.mount(t).FS, "data/"+name)
 	require.NoError(t, err)
 	defer table.Close()
 	layout, err := table.Layout()
@@ -29,7 +29,7 @@ func TestDamageAnywhereInATableIsFoundOrMended(t *testing.T) {
 			db, err := Open(o)
 			require.NoError(t, err)
 			defer db.Close()
-			_, err = View{Reader: db}.ReadThrough(nil, true)
+			err = scanAll(db)
 			if !in(layout.Filter[0].Handle) && !in(layout.BlobReferenceIndex) {
 				require.True(t, IsBadFile(err), "byte %d: %v", at, err)
 				return

@@ -1,4 +1,4 @@
-package store
+package pebbledb
 
 import (
 	"errors"
@@ -32,7 +32,7 @@ type room struct {
 	mu        sync.Mutex
 	outputs   map[string]output // of the running compactions, by path
 	refusedAt time.Time
-	ending    loan // of those that have just ended
+	ending    Loan // of those that have just ended
 }
 
 type output struct {
@@ -52,7 +52,7 @@ func (r *room) created(job int, reason, path string) {
 func (r *room) ended(job int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.ending.note(r.held(), compactionLingers)
+	r.ending.Note(r.held(), compactionLingers)
 	maps.DeleteFunc(r.outputs, func(_ string, o output) bool { return o.job == job })
 }
 
@@ -82,7 +82,7 @@ func (r *room) held() (bytes uint64) {
 func (r *room) borrowed() uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return max(r.held(), r.ending.bytes())
+	return max(r.held(), r.ending.Bytes())
 }
 
 // free returns the disk's free space and its reserve. A disk that sets no limit has plenty.
