@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/backlinks"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // BenchmarkRows gives the same repos to several apps in the scale model. Run it with -scale.packs=false, so that only their rows count.
@@ -32,7 +33,7 @@ func BenchmarkRows(b *testing.B) {
 			b.ReportMetric(float64(s.bytes())/records, "kept-B/record")
 			if name == "backlinks" {
 				var links int64
-				require.NoError(b, store.View{Reader: s.db}.Counters(modelApp, store.Range{}, func(c store.Counter) bool {
+				require.NoError(b, layers.Counters(store.View{Reader: s.db}, modelApp, layers.Range{}, func(c layers.Counter) bool {
 					if len(c.Key) == 11 { // The longer ones count repeats.
 						links += c.Value
 					}

@@ -20,6 +20,7 @@ import (
 	engineapp "github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/sim/repo"
 	"github.com/larkfeed/atmirror/sim/wire"
@@ -104,7 +105,7 @@ func newWorkload(seed uint64, records int64) *workload {
 }
 
 // firstLoad is one repo's change. Its records go to pack, and its rows to draft.
-type firstLoad func(space store.Space, draft *store.Draft, pack func(atp.Entry)) error
+type firstLoad func(space layers.Space, draft *layers.Draft, pack func(atp.Entry)) error
 
 // load passes repos to change, on every core, until so many records are in.
 func (w *workload) load(until int64, change func(number int, did string, load firstLoad) error) error {
@@ -130,7 +131,7 @@ func (w *workload) load(until int64, change func(number int, did string, load fi
 func (w *workload) did(i int) string { return string(w.world.AppendDID(nil, i)) }
 
 func (w *workload) firstLoad(i int) firstLoad {
-	return func(space store.Space, draft *store.Draft, pack func(atp.Entry)) error {
+	return func(space layers.Space, draft *layers.Draft, pack func(atp.Entry)) error {
 		base, buf, cid := w.world.Base(i), make([]byte, 0, 2048), atp.SumCID(atp.CodecCBOR, nil) // Packs keep no CIDs.
 		change := atmirror.Change{Kind: atmirror.Snapshot, DID: w.did(i), Ops: func(yield func(atmirror.Op) bool) {
 			for pos := range base.Len() {
@@ -149,7 +150,7 @@ func (w *workload) firstLoad(i int) firstLoad {
 }
 
 // nowhere takes the stages of the few repos whose rows are sorted before their end.
-type nowhere struct{ store.Ahead }
+type nowhere struct{ layers.Ahead }
 
 func (nowhere) NewID() uint64                  { return 1 }
 func (nowhere) Writes() (*store.Writes, error) { return store.Shard(0).NewWrites(), nil }
@@ -158,10 +159,10 @@ func (nowhere) Writes() (*store.Writes, error) { return store.Shard(0).NewWrites
 func (w *workload) cpuWithoutAStore(b *testing.B) float64 {
 	trial, before := &workload{world: w.world, app: w.app}, measure(b)
 	require.NoError(b, trial.load(min(w.total, 3e6), func(_ int, _ string, load firstLoad) error {
-		draft, packer, packs := store.NewDraft(0, 1, nowhere{}), store.NewPacker(1, version.Newest), store.Shard(0).NewWrites()
+		draft, packer, packs := layers.NewDraft(0, 1, nowhere{}), store.NewPacker(1, version.Newest), store.Shard(0).NewWrites()
 		defer draft.Close()
 		defer packer.Close()
-		return load(store.Space{App: modelApp}, draft, func(e atp.Entry) { packer.Add(packs, e) })
+		return load(layers.Space{App: modelApp}, draft, func(e atp.Entry) { packer.Add(packs, e) })
 	}))
 	return (measure(b).cpu - before.cpu) * 1e6 / float64(trial.loaded.Load())
 }
@@ -188,7 +189,7 @@ func (w *workload) timeReads(b *testing.B, s *modelStore) string {
 	count := each(2000/s.shards, func() func(store.View) {
 		uri := string(sample(repo.Like).Subject)
 		return func(v store.View) {
-			_, err := v.Sums(modelApp, [][]byte{present.postKey(nil, likeTag, uri), present.postKey(nil, repostTag, uri)})
+			_, err := layers.Sums(v, modelApp, [][]byte{present.postKey(nil, likeTag, uri), present.postKey(nil, repostTag, uri)})
 			require.NoError(b, err)
 		}
 	})
@@ -203,11 +204,11 @@ func (w *workload) timeReads(b *testing.B, s *modelStore) string {
 // modelSearch is one shard's part in the first page of a search, without reading its 25 posts.
 func modelSearch(b *testing.B, v store.View, wanted []string) {
 	newest := func(word string, others []string) {
-		r, found, unmatched := store.Range{Prefix: wordPrefix(nil, wordHash(word)), Reverse: true}, 0, 0
+		r, found, unmatched := layers.Range{Prefix: wordPrefix(nil, wordHash(word)), Reverse: true}, 0, 0
 		for _, other := range others {
 			r.With = append(r.With, wordPrefix(nil, wordHash(other)))
 		}
-		require.NoError(b, v.Scan(modelApp, r, func(e store.IndexEntry) bool {
+		require.NoError(b, layers.Scan(v, modelApp, r, func(e layers.IndexEntry) bool {
 			if e.DID == "" {
 				unmatched++
 			} else {

@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/version"
@@ -26,13 +27,13 @@ import (
 // modelStore does to the store what the shards' leaders and their replicas do between them.
 type modelStore struct {
 	db     *pebble.DB
-	merger *store.Merger
+	merger *layers.Merger
 	shards int
 	ids    atomic.Uint64
 	logged atomic.Int64 // bytes that would have gone through the Raft log
 
 	mu     sync.Mutex
-	stacks []*store.Stack
+	stacks []*layers.Stack
 }
 
 func openModelStore(b *testing.B, shards int) *modelStore {
@@ -42,7 +43,7 @@ func openModelStore(b *testing.B, shards int) *modelStore {
 	s := &modelStore{db: db, shards: shards}
 	for shard := range store.Shard(shards) {
 		w := shard.NewWrites()
-		stack, err := store.Restack(db, w, actor.At(time.Now()))
+		stack, err := layers.Restack(db, w, actor.At(time.Now()))
 		require.NoError(b, err)
 		w.PutApp(store.App{ID: modelApp})
 		s.stacks = append(s.stacks, stack)
@@ -54,9 +55,9 @@ func openModelStore(b *testing.B, shards int) *modelStore {
 		defer installing.Unlock()
 		return fn()
 	}
-	s.merger = &store.Merger{
+	s.merger = &layers.Merger{
 		DB: db, FS: vfs.Default, Dir: b.TempDir(), Overloaded: func() bool { return false },
-		Hold: func(store.Shard) (store.Guard, error) { return guard, nil }, OnFailure: func(_ store.Shard, err error) { b.Error(err) },
+		Hold: func(store.Shard) (layers.Guard, error) { return guard, nil }, OnFailure: func(_ store.Shard, err error) { b.Error(err) },
 	}
 	stopMerging := inBackground(func(ctx context.Context) { s.merger.Run(ctx, shards) })
 	stopKeeping := inBackground(func(ctx context.Context) { cache.Keep(ctx, db) })
@@ -102,7 +103,7 @@ type modelChange struct {
 
 func (c *modelChange) NewID() uint64 { return c.ids.Add(1) }
 
-func (c *modelChange) Earlier([]byte, []store.Layer) ([]byte, error) { return nil, nil }
+func (c *modelChange) Earlier([]byte, []layers.Layer) ([]byte, error) { return nil, nil }
 
 func (c *modelChange) Writes() (*store.Writes, error) {
 	if c.writes.Len() >= 256<<10 {
@@ -119,10 +120,10 @@ func (s *modelStore) change(number int, did string, load firstLoad) error {
 	shard := store.Shard(number % s.shards)
 	state := actor.State{ID: uint32(number/s.shards + 1), Copy: s.ids.Add(1), Rev: 1, Root: verify.EmptyRoot, Commit: strings.Repeat(did, 6)}
 	c := &modelChange{s, shard.NewWrites()}
-	draft, packer := store.NewDraft(shard, state.ID, c), store.NewPacker(state.Copy, version.Newest)
+	draft, packer := layers.NewDraft(shard, state.ID, c), store.NewPacker(state.Copy, version.Newest)
 	defer draft.Close()
 	defer packer.Close()
-	err := load(store.Space{App: modelApp, Repo: state.ID}, draft, func(e atp.Entry) {
+	err := load(layers.Space{App: modelApp, Repo: state.ID}, draft, func(e atp.Entry) {
 		w, _ := c.Writes()
 		packer.Add(w, e)
 	})

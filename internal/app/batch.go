@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // Limits on what an app writes. Going past one parks the repo.
@@ -17,8 +17,8 @@ const (
 // other repos change at the same time. Arguments are copied. A Batch is for one
 // goroutine, and for the duration of Apply.
 type Batch struct {
-	draft *store.Draft
-	space store.Space
+	draft *layers.Draft
+	space layers.Space
 	log   func(item []byte)
 	now   time.Time
 	err   error
@@ -26,7 +26,7 @@ type Batch struct {
 }
 
 // NewBatch returns a batch that writes rows to draft and items to log.
-func NewBatch(draft *store.Draft, space store.Space, log func(item []byte)) *Batch {
+func NewBatch(draft *layers.Draft, space layers.Space, log func(item []byte)) *Batch {
 	return &Batch{draft: draft, space: space, log: log}
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -155,7 +156,7 @@ func (s *Source) saveList(ctx context.Context, shard int, to string) error {
 			return kept, nil
 		}
 		next.Mark = rand.Text()
-		return next, s.leaders.Commit(ctx, shard, func(_ *store.Stack, w *store.Writes) { w.NoteUpload(next.Mark) })
+		return next, s.leaders.Commit(ctx, shard, func(_ *layers.Stack, w *store.Writes) { w.NoteUpload(next.Mark) })
 	})
 	if err == nil {
 		last.lead, last.to, last.sum, last.at = lead, to, sum, time.Now()

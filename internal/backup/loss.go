@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/shardbackup"
 )
 
-// Loss is what a salvage could not read. Each list of DIDs or ranges has only the first [store.NamedLosses].
+// Loss is what a salvage could not read. Each list of DIDs or ranges has only the first [shardbackup.NamedLosses].
 type Loss struct {
 	// Repos counts those that lack some records.
 	Repos int      `json:"repos"`
@@ -35,7 +35,7 @@ type Loss struct {
 // Hole is a range of DIDs in one shard.
 type Hole struct {
 	Shard int `json:"shard"`
-	store.Hole
+	shardbackup.Hole
 }
 
 func (l *Loss) add(shard int, s survivor) {
@@ -75,7 +75,7 @@ func (l *Loss) takeShard(shard int, from *Loss) {
 }
 
 func named[T any](list []T, more ...T) []T {
-	return append(list, more[:min(len(more), store.NamedLosses-len(list))]...)
+	return append(list, more[:min(len(more), shardbackup.NamedLosses-len(list))]...)
 }
 
 // Warnings tells an operator of each kind of loss, and of what follows from it.

@@ -10,24 +10,25 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/shardbackup"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 type forkRequest struct {
 	cluster.Fork
-	Load   loadRequest  // if there is a backup
-	Common store.Common // for a shard that has neither that nor a copy
+	Load   loadRequest        // if there is a backup
+	Common shardbackup.Common // for a shard that has neither that nor a copy
 }
 
 func (s *Source) registerForks() {
 	s.forking = rpc.RegisterNode(s.cluster.Calls(), "backup.fork", func(ctx context.Context, req forkRequest) (struct{}, error) {
 		return struct{}{}, s.forkHere(ctx, req)
 	})
-	s.common = rpc.Register(s.cluster.Calls(), "backup.common", rpc.Leader, func(_ context.Context, shard int, _ struct{}) (c store.Common, err error) {
+	s.common = rpc.Register(s.cluster.Calls(), "backup.common", rpc.Leader, func(_ context.Context, shard int, _ struct{}) (c shardbackup.Common, err error) {
 		err = s.read(shard, func(v store.View) error {
 			header, headerErr := v.Header()
 			hosts, err := v.HiddenHostNames()
-			c = store.Common{Header: &header, HiddenHosts: &hosts}
+			c = shardbackup.Common{Header: &header, HiddenHosts: &hosts}
 			return errors.Join(headerErr, err)
 		})
 		return c, err
@@ -66,7 +67,7 @@ func (s *Source) forkHere(ctx context.Context, req forkRequest) error {
 	}
 	empty := noSurvivor(req.Shard)
 	empty.Common = req.Common
-	export, err := empty.open(ctx, store.Salvage{Survey: *empty.Survey, Now: time.Now()})
+	export, err := empty.open(ctx, shardbackup.Salvage{Survey: *empty.Survey, Now: time.Now()})
 	if err != nil {
 		return err
 	}

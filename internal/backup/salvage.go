@@ -14,19 +14,20 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/shardbackup"
 )
 
 func (s *Source) registerSalvage() {
 	calls := s.cluster.Calls()
-	s.survey = rpc.RegisterNode(calls, "backup.survey", func(ctx context.Context, shard int) (found *store.Survey, err error) {
+	s.survey = rpc.RegisterNode(calls, "backup.survey", func(ctx context.Context, shard int) (found *shardbackup.Survey, err error) {
 		// Only an export has a view of a replica that is not caught up.
 		err = s.cluster.Replicas().Export(ctx, uint16(shard), io.Discard, func(ctx context.Context, view *pebble.Snapshot) (_ replica.Rows, err error) {
-			found, err = store.View{Shard: store.Shard(shard), Reader: view}.Survey(ctx)
+			found, err = shardbackup.NewSurvey(store.View{Shard: store.Shard(shard), Reader: view}, ctx)
 			return func(func([]byte) error) error { return nil }, err
 		})
 		return found, err
 	})
-	s.salvage = rpc.RegisterStream(calls, "backup.salvage", rpc.NamedNode, func(ctx context.Context, shard int, plan store.Salvage, w io.Writer) error {
+	s.salvage = rpc.RegisterStream(calls, "backup.salvage", rpc.NamedNode, func(ctx context.Context, shard int, plan shardbackup.Salvage, w io.Writer) error {
 		return s.cluster.Replicas().Export(ctx, uint16(shard), w, func(ctx context.Context, view *pebble.Snapshot) (replica.Rows, error) {
 			return func(write func([]byte) error) error {
 				return plan.Write(ctx, store.View{Shard: store.Shard(shard), Reader: view}, chunksOf(ctx, view), write)
@@ -48,7 +49,7 @@ func (s *Source) Salvage(ctx context.Context, w io.Writer) error {
 
 func salvage(ctx context.Context, w io.Writer, info Info, log *slog.Logger, find func(shard int) (survivor, error)) (err error) {
 	sources := make([]survivor, info.Shards)
-	var common store.Common
+	var common shardbackup.Common
 	for shard := range sources {
 		if sources[shard], err = find(shard); err != nil {
 			return fmt.Errorf("backing up shard %d: %w", shard, err)
@@ -59,7 +60,7 @@ func salvage(ctx context.Context, w io.Writer, info Info, log *slog.Logger, find
 	}
 	info.Loss.Exclusions = info.Loss.Exclusions || common.HiddenHosts == nil
 	return write(ctx, w, info, log, func(ctx context.Context, shard int) (io.ReadCloser, error) {
-		plan := store.Salvage{Survey: *sources[shard].Survey, Now: info.Began}
+		plan := shardbackup.Salvage{Survey: *sources[shard].Survey, Now: info.Began}
 		plan.Common = plan.Or(common)
 		return sources[shard].open(ctx, plan)
 	})
@@ -67,10 +68,10 @@ func salvage(ctx context.Context, w io.Writer, info Info, log *slog.Logger, find
 
 // survivor is a replica, with what cannot be read of it.
 type survivor struct {
-	*store.Survey
+	*shardbackup.Survey
 	applied uint64 // may be 0 among equals
 	behind  bool   // see [replica.Stopped]
-	open    func(context.Context, store.Salvage) (io.ReadCloser, error)
+	open    func(context.Context, shardbackup.Salvage) (io.ReadCloser, error)
 }
 
 // grade orders the copies of a shard.
@@ -98,7 +99,7 @@ func (g grade) compare(other grade) int {
 func (s *Source) soundest(ctx context.Context, shard int, nodes []cluster.NodeID) (best survivor, err error) {
 	for _, node := range nodes {
 		found := s.survey.CallEach(ctx, []cluster.NodeID{node}, func(cluster.NodeID) int { return shard })[0]
-		next := survivor{Survey: found.Resp, open: func(ctx context.Context, plan store.Salvage) (io.ReadCloser, error) {
+		next := survivor{Survey: found.Resp, open: func(ctx context.Context, plan shardbackup.Salvage) (io.ReadCloser, error) {
 			return s.salvage.OpenOn(ctx, node, shard, plan)
 		}}
 		if found.Err != nil {

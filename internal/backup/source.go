@@ -26,6 +26,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
+	"github.com/larkfeed/atmirror/internal/store/shardbackup"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -58,7 +60,7 @@ type Leaders interface {
 	// The acks have stood there since a time, if that is not zero.
 	AwaitErasure(ctx context.Context, shard int, upTo uint64, since time.Time) error
 	// Commit puts what fn writes through the shard's log, and waits until it is applied.
-	Commit(ctx context.Context, shard int, fn func(*store.Stack, *store.Writes)) error
+	Commit(ctx context.Context, shard int, fn func(*layers.Stack, *store.Writes)) error
 	// Exclude gives the orders in a list, and does not wait for any archive.
 	Exclude(ctx context.Context, list archive.List) error
 }
@@ -72,13 +74,13 @@ type Source struct {
 
 	acked     *rpc.Method[struct{}, uint64]
 	export    *rpc.Stream[exportRequest]
-	survey    *rpc.NodeMethod[int, *store.Survey]
-	salvage   *rpc.Stream[store.Salvage]
+	survey    *rpc.NodeMethod[int, *shardbackup.Survey]
+	salvage   *rpc.Stream[shardbackup.Salvage]
 	saving    *rpc.Method[saveRequest, Saved]
 	uploading *rpc.Method[uploadRequest, archive.Chain]
 	listing   listCalls
 	forking   *rpc.NodeMethod[forkRequest, struct{}]
-	common    *rpc.Method[struct{}, store.Common]
+	common    *rpc.Method[struct{}, shardbackup.Common]
 	erasure   *rpc.Method[remainsRequest, time.Time]
 
 	schedule               Schedule
@@ -115,7 +117,7 @@ func Register(c *cluster.Cluster, leaders Leaders, apps []string, schedule Sched
 	s.registerLists()
 	s.erasure = rpc.Register(c.Calls(), "backup.erasure", rpc.Leader, s.heldUntil)
 	registerLoader(c, schedule.Open)
-	c.Calls().KeepErrors(store.ErrUnknownBase, errDamaged, errStopped)
+	c.Calls().KeepErrors(shardbackup.ErrUnknownBase, errDamaged, errStopped)
 	return s
 }
 
@@ -134,7 +136,7 @@ func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
 	notes := make([][]byte, info.Shards)
 	if base != nil {
 		if base.Cluster != info.Cluster || len(base.Notes) != info.Shards {
-			return fmt.Errorf("the base is of another cluster, or from before a restore: %w", store.ErrUnknownBase)
+			return fmt.Errorf("the base is of another cluster, or from before a restore: %w", shardbackup.ErrUnknownBase)
 		}
 		info.Base, notes = &base.Reference, base.Notes
 	}
@@ -241,9 +243,9 @@ func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, 
 	} else if err := lead.Confirm(ctx); err != nil {
 		return err
 	}
-	var base *store.BackupNote
+	var base *shardbackup.Note
 	if len(req.Note) > 0 {
-		if err := s.read(shard, func(v store.View) (err error) { base, err = v.BackupBase(req.Note); return err }); err != nil {
+		if err := s.read(shard, func(v store.View) (err error) { base, err = shardbackup.Base(v, req.Note); return err }); err != nil {
 			return err
 		}
 	}
@@ -256,7 +258,7 @@ func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, 
 			}
 		}
 	}()
-	err = s.leaders.Commit(beginning, shard, func(stack *store.Stack, w *store.Writes) { stack.BeginBackup(w, base) })
+	err = s.leaders.Commit(beginning, shard, func(stack *layers.Stack, w *store.Writes) { stack.BeginBackup(w, base.Layers()) })
 	if err != nil && beginning.Err() != nil && ctx.Err() == nil {
 		return s.writeFull(ctx, shard, w)
 	} else if begun(); err != nil {
@@ -266,8 +268,8 @@ func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, 
 	} else if err := s.leaders.AwaitErasure(ctx, shard, req.Acked, since); err != nil {
 		return err
 	}
-	return s.writeShard(ctx, shard, base, w, func(b *store.Backup) error {
-		return s.leaders.Commit(ctx, shard, func(_ *store.Stack, w *store.Writes) {
+	return s.writeShard(ctx, shard, base, w, func(b *shardbackup.Backup) error {
+		return s.leaders.Commit(ctx, shard, func(_ *layers.Stack, w *store.Writes) {
 			if b.Record(w); req.Mark != "" {
 				w.NoteUpload(req.Mark)
 			}
@@ -288,7 +290,7 @@ func (s *Source) writeFull(ctx context.Context, shard int, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	err = s.writeShard(ctx, shard, nil, w, func(*store.Backup) error { return nil })
+	err = s.writeShard(ctx, shard, nil, w, func(*shardbackup.Backup) error { return nil })
 	if errors.Is(err, errDamaged) {
 		return fmt.Errorf("%w; full disks keep it from healing, so free some space, or add --salvage to do without those records", err)
 	}
@@ -316,9 +318,9 @@ func (s *Source) readCurrent(ctx context.Context, lead *replica.Lead, shard int,
 }
 
 // writeShard calls planned before it writes.
-func (s *Source) writeShard(ctx context.Context, shard int, base *store.BackupNote, w io.Writer, planned func(*store.Backup) error) error {
+func (s *Source) writeShard(ctx context.Context, shard int, base *shardbackup.Note, w io.Writer, planned func(*shardbackup.Backup) error) error {
 	err := s.cluster.Replicas().Export(ctx, uint16(shard), w, func(ctx context.Context, view *pebble.Snapshot) (replica.Rows, error) {
-		b, err := store.View{Shard: store.Shard(shard), Reader: view}.NewBackup(base)
+		b, err := shardbackup.New(store.View{Shard: store.Shard(shard), Reader: view}, base)
 		if err != nil {
 			return nil, err
 		}
@@ -330,6 +332,6 @@ func (s *Source) writeShard(ctx context.Context, shard int, base *store.BackupNo
 	return err
 }
 
-func chunksOf(ctx context.Context, view *pebble.Snapshot) store.ScanFunc {
+func chunksOf(ctx context.Context, view *pebble.Snapshot) shardbackup.ScanFunc {
 	return func(lo, hi []byte, fn func([]byte) error) error { return replica.ReadChunks(ctx, view, lo, hi, fn) }
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
+	"github.com/larkfeed/atmirror/internal/store/shardbackup"
 )
 
 // SalvageDirs is [Source.Salvage] from the data directories of nodes that are not running, and may be unable to. It changes none of their files.
@@ -83,24 +84,24 @@ func (d *disk) close() {
 
 func (d *disk) survey(ctx context.Context, shard int) (survivor, error) {
 	r, v := d.Replicas[shard], store.View{Shard: store.Shard(shard), Reader: d.view}
-	found, err := v.Survey(ctx)
+	found, err := shardbackup.NewSurvey(v, ctx)
 	if err == nil && r.MayBePart {
-		err = v.SurveyEnd(found)
+		err = shardbackup.SurveyEnd(v, found)
 	}
 	return survivor{Survey: found, applied: r.Applied(), behind: r.Behind, open: exportOf(r, v, d.view)}, err
 }
 
 // noSurvivor is an empty shard, in place of one of which nothing is left.
 func noSurvivor(shard int) survivor {
-	return survivor{Survey: store.NothingLeft(), open: func(_ context.Context, plan store.Salvage) (io.ReadCloser, error) {
+	return survivor{Survey: shardbackup.NothingLeft(), open: func(_ context.Context, plan shardbackup.Salvage) (io.ReadCloser, error) {
 		return Piped(func(w io.Writer) error {
 			return replica.NoReplica(uint16(shard)).Export(w, func(write func([]byte) error) error { return plan.WriteEmpty(store.Shard(shard), write) })
 		}), nil
 	}}
 }
 
-func exportOf(r *replica.Stopped, v store.View, view *pebble.Snapshot) func(context.Context, store.Salvage) (io.ReadCloser, error) {
-	return func(ctx context.Context, plan store.Salvage) (io.ReadCloser, error) {
+func exportOf(r *replica.Stopped, v store.View, view *pebble.Snapshot) func(context.Context, shardbackup.Salvage) (io.ReadCloser, error) {
+	return func(ctx context.Context, plan shardbackup.Salvage) (io.ReadCloser, error) {
 		return Piped(func(w io.Writer) error {
 			return r.Export(w, func(write func([]byte) error) error { return plan.Write(ctx, v, chunksOf(ctx, view), write) })
 		}), nil

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/shardbackup"
 )
 
 const (
@@ -108,7 +109,7 @@ func (s *Source) upload(ctx context.Context, shard int, req uploadRequest) (arch
 		if err = archive.ErrDamaged; stored.Has(req.Base) {
 			chain, err = s.uploadPart(ctx, a, shard, req)
 		}
-		if !errors.Is(err, archive.ErrDamaged) && !errors.Is(err, replica.ErrDumpDamaged) && !errors.Is(err, store.ErrUnknownBase) {
+		if !errors.Is(err, archive.ErrDamaged) && !errors.Is(err, replica.ErrDumpDamaged) && !errors.Is(err, shardbackup.ErrUnknownBase) {
 			return chain, err
 		}
 		s.log.Warn("a shard is backed up whole, since its last backup is no base", "shard", shard, "because", err)

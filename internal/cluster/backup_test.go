@@ -22,6 +22,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	rows "github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // leaders stands in for the shards' leaders, of which this store has none.
@@ -31,7 +32,7 @@ func (leaders) Acked(context.Context, int) (uint64, error) { return 0, nil }
 
 func (leaders) AwaitErasure(context.Context, int, uint64, time.Time) error { return nil }
 
-func (leaders) Commit(context.Context, int, func(*rows.Stack, *rows.Writes)) error { return nil }
+func (leaders) Commit(context.Context, int, func(*layers.Stack, *rows.Writes)) error { return nil }
 
 func (leaders) Exclude(context.Context, archive.List) error { return nil }
 

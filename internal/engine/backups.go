@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // Backups makes backups of the cluster.
@@ -25,7 +26,7 @@ func (b backupLeaders) AwaitErasure(ctx context.Context, s int, upTo uint64, sin
 	return b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return l.AwaitErasure(ctx, upTo, since) })
 }
 
-func (b backupLeaders) Commit(ctx context.Context, s int, fn func(*store.Stack, *store.Writes)) error {
+func (b backupLeaders) Commit(ctx context.Context, s int, fn func(*layers.Stack, *store.Writes)) error {
 	return b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return l.CommitLayers(ctx, fn) })
 }
 

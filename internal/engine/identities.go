@@ -5,14 +5,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/identitycache"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const usualIdentityCacheBytes = 4 << 30 // 51 million identities. It takes only what they need.
 
-func (n *Node) identitiesOf(s int) *store.IdentityCache {
-	return syncx.LoadOrNew[store.IdentityCache](&n.identities, s)
+func (n *Node) identitiesOf(s int) *identitycache.Cache {
+	return syncx.LoadOrNew[identitycache.Cache](&n.identities, s)
 }
 
 // loadIdentities starts to read the identities into memory. The node's start does not wait for that.

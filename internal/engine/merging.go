@@ -9,13 +9,14 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
-func (n *Node) newMerger() *store.Merger {
-	return &store.Merger{
+func (n *Node) newMerger() *layers.Merger {
+	return &layers.Merger{
 		DB: n.db, FS: cmp.Or(n.cfg.FS, vfs.Default), Dir: filepath.Join(n.env.TempDir, "merges"), Overloaded: n.env.Pacer.Overloaded,
 		Step: n.env.Pacer.Step, Date: n.env.Wall.Witnessed,
-		Hold: func(s store.Shard) (store.Guard, error) { return n.cluster.Replicas().Hold(uint16(s)) },
+		Hold: func(s store.Shard) (layers.Guard, error) { return n.cluster.Replicas().Hold(uint16(s)) },
 		OnFailure: func(s store.Shard, err error) {
 			if store.IsDamage(err) {
 				n.damage.Add(int(s), "", err)

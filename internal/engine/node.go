@@ -38,6 +38,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/version"
 )
@@ -122,14 +123,14 @@ type Node struct {
 	hostStreams *hoststream.Service
 
 	views    *query.Views
-	moments  *store.Moments
+	moments  *layers.Moments
 	settings *settings.Service
 	damage   *scrub.Reports
 	scrub    *scrub.Service
 	eraser   pebbledb.Eraser
 	brake    pebbledb.Brake
 	erasures *erasure.Service
-	merger   *store.Merger
+	merger   *layers.Merger
 	backups  *backup.Source
 	recovery recoveryCall
 	refills  *refills
@@ -144,7 +145,7 @@ type Node struct {
 	wired  chan struct{} // closed once env is complete
 	close  func() error
 
-	identities sync.Map // shard -> *store.IdentityCache
+	identities sync.Map // shard -> *identitycache.Cache
 	leaders    sync.Map // shard -> *shard.Leader
 	lines      sync.Map // *shard.Leader -> *rpc.Line
 	drops      sync.Map // the names of the consumers whose drops this node is finishing
@@ -251,7 +252,7 @@ func (n *Node) wire() {
 	cfg, env := n.cfg, n.env
 	member := cfg.member(n.db)
 	member.OnLead, member.OnTrust, member.Overloaded = n.lead, n.noteTrust, env.Pacer.Overloaded
-	n.moments = store.NewMoments(n.db, memory.Share(256<<20, 32))
+	n.moments = layers.NewMoments(n.db, memory.Share(256<<20, 32))
 	member.Watcher = n.moments
 	member.OnWrite = func(s uint16, batch []byte) {
 		n.identitiesOf(int(s)).Wrote(store.Shard(s), batch)

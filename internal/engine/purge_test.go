@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -104,7 +105,7 @@ func TestAPurgedPersonIsNeitherServedNorKept(t *testing.T) {
 // plainWrites takes a draft that is small and reads nothing.
 type plainWrites struct {
 	w *store.Writes
-	store.Ahead
+	layers.Ahead
 }
 
 func (p plainWrites) Writes() (*store.Writes, error) { return p.w, nil }
@@ -127,15 +128,15 @@ func TestAPurgeOfFormat1IsCompleted(t *testing.T) {
 	old := purged
 	old.Handle, header.PurgesComplete = "left.behind.test", false
 	writes, batch := plainWrites{w: v.Shard.NewWrites()}, db.NewBatch()
-	draft := store.NewDraft(v.Shard, old.ID, writes)
+	draft := layers.NewDraft(v.Shard, old.ID, writes)
 	writes.w.PutState(did, &purged, &old)
 	writes.w.PutHeader(&header)
 	writes.w.SetExcluded(store.Excluded{In: store.Untracked, Name: did}, false)
-	draft.Put(store.Space{App: header.LastApp, Repo: old.ID}, []byte("note"), []byte("a key left behind"))
+	draft.Put(layers.Space{App: header.LastApp, Repo: old.ID}, []byte("note"), []byte("a key left behind"))
 	_, err = draft.Finish(true)
 	require.NoError(t, err)
 	entry := v.Shard.NewWrites()
-	stack, err := store.Restack(db, entry, 0)
+	stack, err := layers.Restack(db, entry, 0)
 	require.NoError(t, err)
 	stack.Add(entry, writes.w, old.ID, 0)
 	require.NoError(t, errors.Join(batch.SetRepr(entry.Repr()), batch.Commit(pebble.NoSync), db.Flush(), db.Close()))

@@ -17,7 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/staleness"
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -109,7 +109,7 @@ type Stats struct {
 	Disk      replica.Health    `json:"disk"`
 	DataBytes uint64            `json:"data_bytes"`
 	Clients   memory.PoolStats  `json:"client_memory"`
-	Layers    store.LayerStatus `json:"app_layers"`
+	Layers    layers.Status     `json:"app_layers"`
 }
 
 // Stats describes this node.

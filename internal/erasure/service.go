@@ -29,6 +29,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -39,7 +40,7 @@ type Config struct {
 	Views   *query.Views
 	DB      *pebble.DB
 	Eraser  *pebbledb.Eraser
-	Merger  *store.Merger
+	Merger  *layers.Merger
 	Logger  *slog.Logger
 	// Every spaces the routine passes. It is pebbledb.EraseEvery if zero.
 	Every time.Duration

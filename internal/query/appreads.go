@@ -7,6 +7,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // AppRef names an app at one version.
@@ -41,7 +42,7 @@ type appStatus struct {
 func refOf(a store.App) AppRef { return AppRef{a.Name, a.Version} }
 
 func (q *Service) findApp(v store.View, ref AppRef) (store.App, error) {
-	apps, err := v.SharedApps()
+	apps, err := layers.SharedApps(v)
 	for i := range apps {
 		if a := &apps[i]; a.Name == ref.Name && a.Version == ref.Version && !a.Consumer {
 			return *a, err
@@ -112,9 +113,9 @@ func usualValueBytes(keys []Key) int { return (4 + len(keys)) * 2 * entryBytes }
 func usualRecentBytes(size int) int { return min(size, 64<<10) + entryBytes }
 
 // readKeys reads one kind of row that belongs to a repo.
-func readKeys(read func(*store.AppRows, store.Space, []byte) ([]byte, error)) func(store.View, store.App, []Key, *room) ([][]byte, error) {
+func readKeys(read func(*layers.AppRows, layers.Space, []byte) ([]byte, error)) func(store.View, store.App, []Key, *room) ([][]byte, error) {
 	return func(v store.View, a store.App, keys []Key, room *room) ([][]byte, error) {
-		rows, err := v.OpenAppRows()
+		rows, err := layers.OpenAppRows(v)
 		if err != nil {
 			return nil, err
 		}
@@ -129,7 +130,7 @@ func readKeys(read func(*store.AppRows, store.Space, []byte) ([]byte, error)) fu
 			if err != nil || !s.Served() {
 				return nil, err
 			}
-			value, err := read(rows, store.Space{App: a.ID, Repo: s.ID}, k.Key)
+			value, err := read(rows, layers.Space{App: a.ID, Repo: s.ID}, k.Key)
 			if err != nil {
 				return nil, err
 			}
@@ -156,8 +157,8 @@ func (q *Service) registerAppReads() appReads {
 		}),
 		readLog:  rpc.Register(q.cluster.Calls(), "log.read", rpc.AnyReplica, q.tailLog),
 		sum:      rpc.RegisterJoint(q.cluster.Calls(), "app.sum", q.readSums),
-		get:      onApp(q, "app.get", usualValueBytes, readKeys((*store.AppRows).Private)),
-		lookup:   onApp(q, "app.lookup", usualValueBytes, readKeys((*store.AppRows).Indexed)),
+		get:      onApp(q, "app.get", usualValueBytes, readKeys((*layers.AppRows).Private)),
+		lookup:   onApp(q, "app.lookup", usualValueBytes, readKeys((*layers.AppRows).Indexed)),
 		scan:     onApp(q, "app.scan", usualScanBytes, scanShard),
 		counters: onApp(q, "app.counters", usualCounterBytes, listCounters),
 		recent: onApp(q, "app.recent", usualRecentBytes, func(v store.View, a store.App, size int, room *room) ([][]byte, error) {

@@ -7,10 +7,11 @@ import (
 	"slices"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // Counter is a counter's key and value.
-type Counter = store.Counter
+type Counter = layers.Counter
 
 // counterPage is one shard's shares of some counters, zeros left out. Stopped is its place unless it has no more.
 type counterPage struct {
@@ -27,7 +28,7 @@ func usualCounterBytes(r Range) int { return usualScanBytes(scanRequest{Range: r
 func listCounters(v store.View, a store.App, r Range, room *room) (page counterPage, err error) {
 	zeros := 0
 	var stop error
-	err = v.Counters(a.ID, r, func(c Counter) bool {
+	err = layers.Counters(v, a.ID, r, func(c Counter) bool {
 		if c.Value == 0 {
 			zeros++
 		} else {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
@@ -21,11 +22,11 @@ func TestAPageOfCountersEndsAmongZeros(t *testing.T) {
 	defer db.Close()
 	v, app := store.View{Reader: db}, store.App{ID: 1}
 	entry := v.Shard.NewWrites()
-	stack, err := store.Restack(db, entry, 1)
+	stack, err := layers.Restack(db, entry, 1)
 	require.NoError(t, err)
 	for _, delta := range []int64{1, -1} {
-		change, space := v.Shard.NewWrites(), store.Space{App: app.ID, Repo: 1}
-		draft := store.NewDraft(v.Shard, 1, direct{writes: change})
+		change, space := v.Shard.NewWrites(), layers.Space{App: app.ID, Repo: 1}
+		draft := layers.NewDraft(v.Shard, 1, direct{writes: change})
 		for i := range MaxHidden + 500 {
 			draft.Add(space, fmt.Append(nil, "a", i), delta)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // sumsRequest asks for counters, or for expiring ones as they are at Now, in seconds since 1970.
@@ -31,9 +32,9 @@ func usualSumsBytes(r sumsRequest) int { return 8*len(r.Keys) + entryBytes }
 func readShareSums(v store.View, a store.App, r sumsRequest, room *room) (sums shareSums, err error) {
 	began := time.Now()
 	if err = room.use(8 * len(r.Keys)); err == nil && r.Expiring {
-		sums.Shares, err = v.ExpiringSums(a.ID, r.Keys, time.Unix(r.Now, 0))
+		sums.Shares, err = layers.ExpiringSums(v, a.ID, r.Keys, time.Unix(r.Now, 0))
 	} else if err == nil {
-		sums.Shares, err = v.Sums(a.ID, r.Keys)
+		sums.Shares, err = layers.Sums(v, a.ID, r.Keys)
 	}
 	sums.Took = time.Since(began)
 	return sums, err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // pass is a linearizable read's work on one node: one barrier, one turn, one moment, and then its shards one after another.
@@ -20,7 +21,7 @@ type pass struct {
 	shards []int
 	errs   []error // a shard that has one is passed over
 	order  []int   // the shards' places, as they are visited
-	moment *store.Moment
+	moment *layers.Moment
 	turn   time.Time // since when it has had a turn, or zero
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -36,9 +37,9 @@ type sharePage struct {
 	Took   time.Duration
 }
 
-func readShares(v store.View, a store.App, r store.ShareRange, _ *room) (sharePage, error) {
+func readShares(v store.View, a store.App, r layers.ShareRange, _ *room) (sharePage, error) {
 	began := time.Now()
-	shares, next, err := v.Shares(a.ID, r)
+	shares, next, err := layers.Shares(v, a.ID, r)
 	return sharePage{shares, next, r.Slack, time.Since(began)}, err
 }
 
@@ -46,7 +47,7 @@ func readShares(v store.View, a store.App, r store.ShareRange, _ *room) (sharePa
 type ranker struct {
 	Ranking
 	shards int
-	read   func(shard int, r store.ShareRange) (sharePage, error)
+	read   func(shard int, r layers.ShareRange) (sharePage, error)
 	sum    func(keys [][]byte) ([]int64, error)
 
 	leaders    []Counter
@@ -61,7 +62,7 @@ func (r *ranker) run() ([]Counter, error) {
 		for s := range pages {
 			if first || bytes.Equal(pages[s].Next, from) {
 				var err error
-				pages[s], err = r.read(s, store.ShareRange{
+				pages[s], err = r.read(s, layers.ShareRange{
 					Prefix: r.Prefix, From: from, Expiring: r.Expiring, Slack: r.least / int64(2*r.shards), Rows: rowsPerPage, Bytes: sharesBytes / r.shards,
 				})
 				if err != nil {
@@ -156,10 +157,10 @@ func (r *Reader) rank(ctx context.Context, ref AppRef, ranking Ranking) (top Top
 		}
 	}
 	ranker := ranker{Ranking: ranking, shards: r.q.cluster.Shards()}
-	ranker.read = func(s int, rg store.ShareRange) (page sharePage, err error) {
+	ranker.read = func(s int, rg layers.ShareRange) (page sharePage, err error) {
 		rg.Now = top.AsOf.Unix()
 		err = step(func(ctx context.Context) (_ time.Duration, err error) {
-			page, err = all.shares.Call(ctx, s, appRequest[store.ShareRange]{ref, rg})
+			page, err = all.shares.Call(ctx, s, appRequest[layers.ShareRange]{ref, rg})
 			return page.Took, err
 		})
 		return page, err

@@ -9,7 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/memory"
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // ErrLoading means that an app has not yet been given all that the mirror held
@@ -18,8 +18,8 @@ var ErrLoading = errors.New("the app is still being given the mirror's existing 
 
 // Range selects index entries, and IndexEntry is one.
 type (
-	Range      = store.Range
-	IndexEntry = store.IndexEntry
+	Range      = layers.Range
+	IndexEntry = layers.IndexEntry
 )
 
 // Key names a repo's private key or index entry.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // MaxHidden is how many hidden entries one shard passes over for a page of ScanPage.
@@ -37,7 +38,7 @@ func scanShard(v store.View, a store.App, r scanRequest, room *room) (scanPage, 
 	if len(r.Lists) > 0 {
 		return scanLists(v, a, r, room)
 	}
-	return fillPage(r, room, func(fn func(IndexEntry) bool) error { return v.Scan(a.ID, r.Range, fn) })
+	return fillPage(r, room, func(fn func(IndexEntry) bool) error { return layers.Scan(v, a.ID, r.Range, fn) })
 }
 
 // fillPage takes entries from scan until it has enough, or has passed over too many.

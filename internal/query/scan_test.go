@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -36,7 +37,7 @@ func TestMergeFirstAgreesWithSorting(t *testing.T) {
 
 // direct takes the rows of a draft that is too small to have stages.
 type direct struct {
-	store.Ahead
+	layers.Ahead
 	writes *store.Writes
 }
 
@@ -48,13 +49,13 @@ func TestAShardStopsAmongHiddenEntriesOnceItsClientHasLeft(t *testing.T) {
 	defer db.Close()
 	v, app := store.View{Reader: db}, store.App{ID: 1}
 	entry, change := v.Shard.NewWrites(), v.Shard.NewWrites()
-	stack, err := store.Restack(db, entry, 1)
+	stack, err := layers.Restack(db, entry, 1)
 	require.NoError(t, err)
 	entry.PutState("did:test:hidden", &actor.State{}, &actor.State{ID: 1, Root: verify.EmptyRoot, Status: "takendown"})
-	draft := store.NewDraft(v.Shard, 1, direct{writes: change})
+	draft := layers.NewDraft(v.Shard, 1, direct{writes: change})
 	defer draft.Close()
 	for i := range byte(10) {
-		draft.Index(store.Space{App: app.ID, Repo: 1}, []byte{i}, []byte{i})
+		draft.Index(layers.Space{App: app.ID, Repo: 1}, []byte{i}, []byte{i})
 	}
 	_, err = draft.Finish(true)
 	require.NoError(t, err)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // MaxPrefixes bounds one call of ScanMany.
@@ -55,7 +56,7 @@ func (r *Reader) ScanMany(ctx context.Context, prefixes []Key, rg Range) (entrie
 // scanLists reads one list at a time, and only as far as it can still change the page. So
 // it holds two pages and one list's cursors, however many lists there are.
 func scanLists(v store.View, a store.App, r scanRequest, room *room) (page scanPage, err error) {
-	index, err := v.OpenIndex(a.ID)
+	index, err := layers.OpenIndex(v, a.ID)
 	if err != nil {
 		return page, err
 	}

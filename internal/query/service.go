@@ -15,6 +15,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/identitycache"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // ErrInvalid reports an argument that could never be right.
@@ -23,7 +25,7 @@ var ErrInvalid = errors.New("invalid")
 // Config is what reads need of their node.
 type Config struct {
 	Views   *Views
-	Moments *store.Moments
+	Moments *layers.Moments
 	// Apps are the versions that this program has.
 	Apps []AppRef
 	// Admit makes an export yield to the stream, and FavourReaders makes backfill yield to so many cheap ones.
@@ -34,7 +36,7 @@ type Config struct {
 	// Positions are those of the apps' logs.
 	Positions Positions
 	// Identities returns a shard's identities in memory.
-	Identities func(shard int) *store.IdentityCache
+	Identities func(shard int) *identitycache.Cache
 	// Date decides what expiring counters still count.
 	Date func() time.Time
 }

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/memory"
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -51,7 +51,7 @@ type Top struct {
 
 // rankings are those that a node keeps up to date, for its own callers.
 type rankings struct {
-	shares sizedMethod[appRequest[store.ShareRange], sharePage]
+	shares sizedMethod[appRequest[layers.ShareRange], sharePage]
 	sums   sizedMethod[appRequest[sumsRequest], shareSums]
 	turn   syncx.LongMutex // held for each read, so that all rankings together use one core at most
 	afresh bool            // see RankAfresh
@@ -84,7 +84,7 @@ type keptRanking struct {
 
 func (q *Service) registerRankings() *rankings {
 	all := newRankings()
-	all.shares = onApp(q, "app.shares", func(r store.ShareRange) int { return r.Bytes }, readShares)
+	all.shares = onApp(q, "app.shares", func(r layers.ShareRange) int { return r.Bytes }, readShares)
 	all.sums = onApp(q, "app.sharesums", usualSumsBytes, readShareSums)
 	return all
 }

@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -35,7 +35,7 @@ func TestARankingIsExactHoweverTheSharesLie(t *testing.T) {
 			}
 		}
 		r := ranker{Ranking: Ranking{Size: 1 + random.IntN(1<<random.IntN(8))}, shards: len(shards)}
-		r.read = func(s int, rg store.ShareRange) (sharePage, error) {
+		r.read = func(s int, rg layers.ShareRange) (sharePage, error) {
 			page := sharePage{Slack: rg.Slack}
 			keys := slices.DeleteFunc(slices.Sorted(maps.Keys(shards[s])), func(key string) bool { return key < string(rg.From) })
 			if len(keys) > rows {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
@@ -35,7 +36,7 @@ func (sv *Service) Committed(s int, fn func(store.View) error) error {
 }
 
 // At is Committed as of a moment.
-func (sv *Service) At(m *store.Moment, s int, fn func(store.View) error) error {
+func (sv *Service) At(m *layers.Moment, s int, fn func(store.View) error) error {
 	if !m.Shows(store.Shard(s)) || sv.cfg.Cluster.Recovered(s).Closed {
 		return rpc.ErrRetry
 	}

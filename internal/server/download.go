@@ -12,7 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/memory"
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/shardbackup"
 )
 
 const (
@@ -71,7 +71,7 @@ func (s *Server) backup(w http.ResponseWriter, r *http.Request) {
 			return s.node.Backups().Salvage(r.Context(), out)
 		}
 		err := s.node.Backups().Write(r.Context(), out, base)
-		if errors.Is(err, store.ErrUnknownBase) {
+		if errors.Is(err, shardbackup.ErrUnknownBase) {
 			return httpjson.BadRequest("%v", err)
 		}
 		return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -42,7 +43,7 @@ func (l *Leader) AwaitErasure(ctx context.Context, upTo uint64, since time.Time)
 }
 
 // CommitLayers puts what fn writes through the log, in order with the changes to the layers of app rows.
-func (l *Leader) CommitLayers(ctx context.Context, fn func(*store.Stack, *store.Writes)) error {
+func (l *Leader) CommitLayers(ctx context.Context, fn func(*layers.Stack, *store.Writes)) error {
 	if l.apps.Missing() == nil {
 		if err := l.Present(); err != nil {
 			return err

@@ -23,6 +23,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
@@ -150,7 +151,7 @@ func TestLeadersThatEachLoseTheirLastEntriesApplyEveryCommitOnce(t *testing.T) {
 				require.NoError(t, view.Check(did, &state, nil))
 			}
 			var ops int64
-			require.NoError(t, view.Counters(1, store.Range{}, func(c store.Counter) bool { ops += c.Value; return true }))
+			require.NoError(t, layers.Counters(view, 1, layers.Range{}, func(c layers.Counter) bool { ops += c.Value; return true }))
 			require.EqualValues(t, len(frames), ops)
 		})
 	}

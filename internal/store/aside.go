@@ -16,19 +16,19 @@ const (
 	asideHurried = 'h' // DID: its erasure waits for no consumer
 )
 
-func (s Shard) aside(kind byte) kv.Key { return s.key(kv.TagAside).Tag(kind) }
+func (s Shard) aside(kind byte) kv.Key { return s.Key(kv.TagAside).Tag(kind) }
 
 func (s Shard) asideOf(kind byte, did string) kv.Key { return s.aside(kind).Str(did).Tag(0).Clip() }
 
 // SetAside keeps a copy of an entry, and takes its run, if it has one, from the log's.
 func (w *Writes) SetAside(did string, position uint64, entry []byte, run uint64, purge bool) {
-	w.set(w.Shard.aside(asideEntry).U64(position), entry)
-	w.set(w.Shard.asideOf(asideOfRepo, did).U64(position), kv.Key(nil).U64(run))
+	w.Set(w.Shard.aside(asideEntry).U64(position), entry)
+	w.Set(w.Shard.asideOf(asideOfRepo, did).U64(position), kv.Key(nil).U64(run))
 	if run != 0 {
-		w.delete(w.Shard.key(kv.TagChangeRun).U64(position))
+		w.Delete(w.Shard.Key(kv.TagChangeRun).U64(position))
 	}
 	if purge {
-		w.set(w.Shard.asideOf(asidePurge, did).U64(position), nil)
+		w.Set(w.Shard.asideOf(asidePurge, did).U64(position), nil)
 	}
 }
 
@@ -39,7 +39,7 @@ func (v View) AsideEntry(position uint64) ([]byte, error) {
 
 // NextAside returns the first such entry after a position, or nil.
 func (v View) NextAside(after uint64) (position uint64, entry []byte, err error) {
-	rest, entry, err := v.first(v.Shard.aside(asideEntry), kv.Key(nil).U64(after+1))
+	rest, entry, err := v.First(v.Shard.aside(asideEntry), kv.Key(nil).U64(after+1))
 	if rest == nil {
 		return 0, nil, err
 	}
@@ -48,7 +48,7 @@ func (v View) NextAside(after uint64) (position uint64, entry []byte, err error)
 
 // AsidePurges returns the positions of an account's purges that are set aside.
 func (v View) AsidePurges(did string) (positions []uint64, err error) {
-	err = v.scanValues(v.Shard.asideOf(asidePurge, did), nil, func(rest, _ []byte) error {
+	err = v.ScanValues(v.Shard.asideOf(asidePurge, did), nil, func(rest, _ []byte) error {
 		positions = append(positions, binary.BigEndian.Uint64(rest))
 		return nil
 	})
@@ -61,25 +61,25 @@ func (w *Writes) DropAside(v View, did string) (all bool, err error) {
 		return false, err
 	}
 	all, prefix := true, w.Shard.asideOf(asideOfRepo, did)
-	err = v.scanValues(prefix, nil, func(rest, value []byte) error {
+	err = v.ScanValues(prefix, nil, func(rest, value []byte) error {
 		if all = w.Rows() < trimRows; !all {
 			return errStop
 		}
 		position, run := binary.BigEndian.Uint64(rest), binary.BigEndian.Uint64(value)
-		w.delete(prefix.U64(position))
-		w.delete(w.Shard.aside(asideEntry).U64(position))
+		w.Delete(prefix.U64(position))
+		w.Delete(w.Shard.aside(asideEntry).U64(position))
 		if run == 0 {
 			return nil
 		}
-		return w.deletePrefix(v, w.Shard.key(kv.TagRun).U64(run))
+		return w.deletePrefix(v, w.Shard.Key(kv.TagRun).U64(run))
 	})
 	return all, err
 }
 
-// withoutAsideRuns wraps add, so that it is given no row of the runs that are set aside.
-func (v View) withoutAsideRuns(add func(k, value []byte)) (func(k, value []byte), error) {
-	runs, prefix := map[string]bool{}, v.Shard.key(kv.TagRun)
-	err := v.scanValues(v.Shard.aside(asideOfRepo), nil, func(_, run []byte) error {
+// WithoutAsideRuns wraps add, so that it is given no row of the runs that are set aside.
+func (v View) WithoutAsideRuns(add func(k, value []byte)) (func(k, value []byte), error) {
+	runs, prefix := map[string]bool{}, v.Shard.Key(kv.TagRun)
+	err := v.ScanValues(v.Shard.aside(asideOfRepo), nil, func(_, run []byte) error {
 		runs[string(run)] = true
 		return nil
 	})
@@ -98,14 +98,14 @@ func (w *Writes) SetHurried(did string, hurried bool) {
 
 // IsHurried reports that.
 func (v View) IsHurried(did string) (bool, error) {
-	return v.get(v.Shard.aside(asideHurried).Str(did), func([]byte) error { return nil })
+	return v.Get(v.Shard.aside(asideHurried).Str(did), func([]byte) error { return nil })
 }
 
 // Hurried returns the first n such accounts.
 func (v View) Hurried(n int) (dids []string, err error) {
-	err = v.scanValues(v.Shard.aside(asideHurried), nil, func(did, _ []byte) error {
+	err = v.ScanValues(v.Shard.aside(asideHurried), nil, func(did, _ []byte) error {
 		dids = append(dids, string(did))
-		return stopUnless(len(dids) < n)
+		return StopUnless(len(dids) < n)
 	})
 	return dids, err
 }

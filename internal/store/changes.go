@@ -58,44 +58,44 @@ type ChangeLog struct {
 
 // PutChange writes the log's entry at a position.
 func (w *Writes) PutChange(position uint64, entry []byte) {
-	w.set(w.Shard.key(kv.TagChange).U64(position), entry)
+	w.Set(w.Shard.Key(kv.TagChange).U64(position), entry)
 }
 
 // Change returns the entry at a position, or nil.
 func (v View) Change(position uint64) ([]byte, error) {
-	return v.copyOf(v.Shard.key(kv.TagChange).U64(position))
+	return v.copyOf(v.Shard.Key(kv.TagChange).U64(position))
 }
 
 // Changes visits the entries after a position while fn returns true. An entry is valid during the call.
 func (v View) Changes(after uint64, fn func(position uint64, entry []byte) (bool, error)) error {
-	return v.scanValues(v.Shard.key(kv.TagChange), kv.Key(nil).U64(after+1), func(rest, value []byte) error {
+	return v.ScanValues(v.Shard.Key(kv.TagChange), kv.Key(nil).U64(after+1), func(rest, value []byte) error {
 		more, err := fn(binary.BigEndian.Uint64(rest), value)
-		return cmp.Or(err, stopUnless(more))
+		return cmp.Or(err, StopUnless(more))
 	})
 }
 
 // DeleteChange removes one entry. Its run, if it has one, must be deleted too.
-func (w *Writes) DeleteChange(position uint64) { w.delete(w.Shard.key(kv.TagChange).U64(position)) }
+func (w *Writes) DeleteChange(position uint64) { w.Delete(w.Shard.Key(kv.TagChange).U64(position)) }
 
 // PutChangeOps writes a part of a large change's ops, ahead of its entry.
 func (w *Writes) PutChangeOps(run uint64, lastPath, ops []byte) {
-	w.set(append(w.Shard.key(kv.TagRun).U64(run), lastPath...), ops)
+	w.Set(append(w.Shard.Key(kv.TagRun).U64(run), lastPath...), ops)
 }
 
 // ChangeOps returns the first part of a run that has a path from this one on, and its last path.
 func (v View) ChangeOps(run uint64, from []byte) (lastPath, ops []byte, err error) {
-	return v.first(v.Shard.key(kv.TagRun).U64(run), from)
+	return v.First(v.Shard.Key(kv.TagRun).U64(run), from)
 }
 
 // PutChangeRun notes that the entry at a position has a run, so that trimming finds it.
 func (w *Writes) PutChangeRun(position, run uint64) {
-	w.set(w.Shard.key(kv.TagChangeRun).U64(position), kv.Key(nil).U64(run))
+	w.Set(w.Shard.Key(kv.TagChangeRun).U64(position), kv.Key(nil).U64(run))
 }
 
 // DeleteChangeRun removes the run of the entry at a position.
 func (w *Writes) DeleteChangeRun(v View, position, run uint64) error {
-	w.delete(w.Shard.key(kv.TagChangeRun).U64(position))
-	return w.deletePrefix(v, w.Shard.key(kv.TagRun).U64(run))
+	w.Delete(w.Shard.Key(kv.TagChangeRun).U64(position))
+	return w.deletePrefix(v, w.Shard.Key(kv.TagRun).U64(run))
 }
 
 // trimRows bounds the deletions of one trim.
@@ -104,7 +104,7 @@ const trimRows = 10_000
 // TrimChanges removes the entries after start and up to a position, or fewer if
 // they have very many runs. It returns the last position that it removed.
 func (w *Writes) TrimChanges(v View, start, upTo uint64) (uint64, error) {
-	err := v.scanValues(v.Shard.key(kv.TagChangeRun), kv.Key(nil).U64(start+1), func(rest, run []byte) error {
+	err := v.ScanValues(v.Shard.Key(kv.TagChangeRun), kv.Key(nil).U64(start+1), func(rest, run []byte) error {
 		position := binary.BigEndian.Uint64(rest)
 		if position > upTo {
 			return errStop
@@ -114,8 +114,8 @@ func (w *Writes) TrimChanges(v View, start, upTo uint64) (uint64, error) {
 		}
 		return w.DeleteChangeRun(v, position, binary.BigEndian.Uint64(run))
 	})
-	prefix := w.Shard.key(kv.TagChange).Clip()
-	w.deleteRange(prefix.U64(start), prefix.U64(upTo+1))
+	prefix := w.Shard.Key(kv.TagChange).Clip()
+	w.DeleteRange(prefix.U64(start), prefix.U64(upTo+1))
 	return upTo, err
 }
 
@@ -128,26 +128,26 @@ type Erasure struct {
 
 // HasErasure reports whether there is one of the purge at a position.
 func (v View) HasErasure(purge uint64) (bool, error) {
-	return v.get(v.Shard.key(kv.TagErasure).U64(purge), func([]byte) error { return nil })
+	return v.Get(v.Shard.Key(kv.TagErasure).U64(purge), func([]byte) error { return nil })
 }
 
 // PutErasure writes one, or deletes it if it has no Next.
 func (w *Writes) PutErasure(e Erasure) {
-	if k := w.Shard.key(kv.TagErasure).U64(e.Purge); e.Next == 0 {
-		w.delete(k)
+	if k := w.Shard.Key(kv.TagErasure).U64(e.Purge); e.Next == 0 {
+		w.Delete(k)
 	} else {
-		w.set(k, kv.Key(nil).U64(e.Next))
+		w.Set(k, kv.Key(nil).U64(e.Next))
 	}
 }
 
 // Erasures returns the first n whose purges are at or before a position.
 func (v View) Erasures(upTo uint64, n int) (all []Erasure, err error) {
-	err = v.scanValues(v.Shard.key(kv.TagErasure), nil, func(rest, next []byte) error {
+	err = v.ScanValues(v.Shard.Key(kv.TagErasure), nil, func(rest, next []byte) error {
 		e := Erasure{Purge: binary.BigEndian.Uint64(rest), Next: binary.BigEndian.Uint64(next)}
 		if e.Purge <= upTo {
 			all = append(all, e)
 		}
-		return stopUnless(e.Purge <= upTo && len(all) < n)
+		return StopUnless(e.Purge <= upTo && len(all) < n)
 	})
 	return all, err
 }
@@ -169,21 +169,21 @@ func (w *Writes) PutLoad(l Load) {
 	if l.Returned {
 		value = append(value, returnedMark...)
 	}
-	w.set(w.Shard.key(kv.TagLoad).U32(l.Number), value)
+	w.Set(w.Shard.Key(kv.TagLoad).U32(l.Number), value)
 }
 
 // Loads returns the first n loads after a number, as far as upTo.
 func (v View) Loads(log ChangeLog, after, upTo uint32, n int) (loads []Load, err error) {
 	read := func(tag byte, upTo uint32, skip int) error {
 		left := n
-		return v.scanValues(v.Shard.key(tag), kv.Key(nil).U32(after+1), func(rest, value []byte) error {
+		return v.ScanValues(v.Shard.Key(tag), kv.Key(nil).U32(after+1), func(rest, value []byte) error {
 			number := binary.BigEndian.Uint32(rest)
 			if number <= upTo {
 				did, returned := strings.CutSuffix(string(value[skip:]), returnedMark)
 				loads = append(loads, Load{number, did, returned})
 			}
 			left--
-			return stopUnless(number < upTo && left > 0)
+			return StopUnless(number < upTo && left > 0)
 		})
 	}
 	if err = read(kv.TagLoad, upTo, 0); err != nil || after >= log.Format1Loads {
@@ -198,7 +198,7 @@ func (v View) Loads(log ChangeLog, after, upTo uint32, n int) (loads []Load, err
 
 // ChangeBefore returns the last entry at or before a position, or none.
 func (v View) ChangeBefore(position uint64) (at uint64, entry []byte, err error) {
-	prefix := v.Shard.key(kv.TagChange).Clip()
+	prefix := v.Shard.Key(kv.TagChange).Clip()
 	err = v.last(prefix, prefix.U64(position+1), func(it *pebble.Iterator) error {
 		value, err := it.ValueAndErr()
 		at, entry = binary.BigEndian.Uint64(it.Key()[len(prefix):]), bytes.Clone(value)

@@ -79,7 +79,7 @@ func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 	return func(yield func(atp.Entry, error) bool) {
 		var failure error
 		stored := func(tag byte, decode func(rest, value []byte) []kv.Row) rowIter {
-			prefix := v.Shard.key(tag).U64(copyID)
+			prefix := v.Shard.Key(tag).U64(copyID)
 			from, rows := prefix, []kv.Row(nil) // from is nil at the end
 			return func() (next kv.Row, ok bool) {
 				for len(rows) == 0 && from != nil && failure == nil {
@@ -97,7 +97,7 @@ func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 			}
 		}
 		next := overlay(
-			stored(kv.TagPack, func(_, pack []byte) []kv.Row { rows, _ := decodePack(pack); return rows }),
+			stored(kv.TagPack, func(_, pack []byte) []kv.Row { rows, _ := DecodePack(pack); return rows }),
 			stored(kv.TagRow, func(path, value []byte) []kv.Row { return []kv.Row{{Key: path, Value: value}} }), false)
 		last := ""
 		for r, ok := next(); ok && failure == nil; r, ok = next() {
@@ -116,7 +116,7 @@ func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 // firstReadable is first, but passes over values that cannot be read. Only a failure to find the next key is an error.
 func (v View) firstReadable(prefix kv.Key, from []byte) (rest, value []byte, err error) {
 	for {
-		rest, value, read, err := v.tryFirst(prefix, from)
+		rest, value, read, err := v.TryFirst(prefix, from)
 		if rest == nil || read {
 			return rest, value, err
 		}
@@ -124,10 +124,10 @@ func (v View) firstReadable(prefix kv.Key, from []byte) (rest, value []byte, err
 	}
 }
 
-// tryFirst is first, but also returns a key whose value cannot be read.
-func (v View) tryFirst(prefix kv.Key, from []byte) (rest, value []byte, read bool, err error) {
+// TryFirst is first, but also returns a key whose value cannot be read.
+func (v View) TryFirst(prefix kv.Key, from []byte) (rest, value []byte, read bool, err error) {
 	found := false
-	err = v.scan(prefix, from, func(r []byte, it *pebble.Iterator) error {
+	err = v.ScanKeys(prefix, from, func(r []byte, it *pebble.Iterator) error {
 		b, err := it.ValueAndErr()
 		found, read, rest, value = true, err == nil, bytes.Clone(r), bytes.Clone(b)
 		return errStop
@@ -141,8 +141,8 @@ func (v View) tryFirst(prefix kv.Key, from []byte) (rest, value []byte, read boo
 // DeleteDamagedCopy removes a copy without reading it.
 func (w *Writes) DeleteDamagedCopy(copyID uint64) {
 	for _, tag := range copyTags {
-		prefix := w.Shard.key(tag).U64(copyID)
-		w.deleteRange(prefix, prefix.End())
+		prefix := w.Shard.Key(tag).U64(copyID)
+		w.DeleteRange(prefix, prefix.End())
 	}
 }
 
@@ -154,9 +154,9 @@ func (v View) ReadThrough(from []byte, records bool) (next []byte, err error) {
 	for span+1 < len(kv.SpanStarts) && bytes.Compare(from, kv.SpanStarts[span+1:][:1]) >= 0 {
 		span++
 	}
-	prefix := v.Shard.key(kv.SpanStarts[span])[:2]
+	prefix := v.Shard.Key(kv.SpanStarts[span])[:2]
 	size := 0
-	err = v.scan(prefix, from, func(rest []byte, it *pebble.Iterator) error {
+	err = v.ScanKeys(prefix, from, func(rest []byte, it *pebble.Iterator) error {
 		if !records && (rest[0] == kv.TagPack || rest[0] == kv.TagRow) {
 			next = []byte{rest[0] + 1}
 			return errStop
@@ -177,7 +177,7 @@ func (v View) ReadThrough(from []byte, records bool) (next []byte, err error) {
 // Overlaps reports whether a damaged file may hold keys of the shard.
 func (s Shard) Overlaps(info pebble.DataCorruptionInfo) bool {
 	return info.Bounds.Start == nil || slices.ContainsFunc(kv.SpanStarts, func(tag byte) bool {
-		prefix := s.key(tag)[:2]
+		prefix := s.Key(tag)[:2]
 		return bytes.Compare(info.Bounds.Start, prefix.End()) < 0 && bytes.Compare(info.Bounds.End.Key, prefix) >= 0
 	})
 }

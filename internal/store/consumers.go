@@ -87,7 +87,7 @@ type OwnLog struct {
 
 // Consumers returns the shard's consumers in order of ID.
 func (v View) Consumers() (all []Consumer, err error) {
-	err = v.scanValues(v.Shard.key(kv.TagConsumer), nil, func(_, value []byte) error {
+	err = v.ScanValues(v.Shard.Key(kv.TagConsumer), nil, func(_, value []byte) error {
 		all = append(all, Consumer{})
 		return cbor.Unmarshal(value, &all[len(all)-1])
 	})
@@ -96,52 +96,52 @@ func (v View) Consumers() (all []Consumer, err error) {
 
 // Consumer returns one of them, or the zero Consumer.
 func (v View) Consumer(id uint32) (c Consumer, err error) {
-	_, err = v.get(v.Shard.key(kv.TagConsumer).U32(id), func(value []byte) error { return cbor.Unmarshal(value, &c) })
+	_, err = v.Get(v.Shard.Key(kv.TagConsumer).U32(id), func(value []byte) error { return cbor.Unmarshal(value, &c) })
 	return c, err
 }
 
 // PutConsumer adds or updates a consumer.
-func (w *Writes) PutConsumer(c Consumer) { w.setCBOR(w.Shard.key(kv.TagConsumer).U32(c.ID), c) }
+func (w *Writes) PutConsumer(c Consumer) { w.setCBOR(w.Shard.Key(kv.TagConsumer).U32(c.ID), c) }
 
 // DeleteConsumer removes a consumer with its ack and marks. Trim its own log first.
 func (w *Writes) DeleteConsumer(id uint32) {
-	w.delete(w.Shard.key(kv.TagConsumer).U32(id))
-	w.delete(w.Shard.key(kv.TagAck).U32(id))
-	marks := w.Shard.key(kv.TagMark).U32(id)
-	w.deleteRange(marks, marks.End())
+	w.Delete(w.Shard.Key(kv.TagConsumer).U32(id))
+	w.Delete(w.Shard.Key(kv.TagAck).U32(id))
+	marks := w.Shard.Key(kv.TagMark).U32(id)
+	w.DeleteRange(marks, marks.End())
 }
 
 // PutAdmitted notes that a cluster which may have lost writes may take a name for a new consumer's. The mark 0 takes that back.
 func (w *Writes) PutAdmitted(name string, mark uint32) {
-	if k := append(w.Shard.key(kv.TagAdmitted), name...); mark == 0 {
-		w.delete(k)
+	if k := append(w.Shard.Key(kv.TagAdmitted), name...); mark == 0 {
+		w.Delete(k)
 	} else {
-		w.set(k, kv.Key(nil).U32(mark))
+		w.Set(k, kv.Key(nil).U32(mark))
 	}
 }
 
 // Admitted returns that mark, or 0.
 func (v View) Admitted(name string) (mark uint32, err error) {
-	_, err = v.get(append(v.Shard.key(kv.TagAdmitted), name...), func(value []byte) error { mark = binary.BigEndian.Uint32(value); return nil })
+	_, err = v.Get(append(v.Shard.Key(kv.TagAdmitted), name...), func(value []byte) error { mark = binary.BigEndian.Uint32(value); return nil })
 	return mark, err
 }
 
 // ForgetApp removes an app's row, and leaves its log.
-func (w *Writes) ForgetApp(id uint32) { w.delete(w.Shard.key(kv.TagAppInfo).U32(id)) }
+func (w *Writes) ForgetApp(id uint32) { w.Delete(w.Shard.Key(kv.TagAppInfo).U32(id)) }
 
 // PutAck writes a consumer's last acknowledgement.
 func (w *Writes) PutAck(consumer uint32, ack []byte) {
-	w.set(w.Shard.key(kv.TagAck).U32(consumer), ack)
+	w.Set(w.Shard.Key(kv.TagAck).U32(consumer), ack)
 }
 
 // Ack returns it.
 func (v View) Ack(consumer uint32) ([]byte, error) {
-	return v.copyOf(v.Shard.key(kv.TagAck).U32(consumer))
+	return v.copyOf(v.Shard.Key(kv.TagAck).U32(consumer))
 }
 
 // Acks visits every consumer's. An ack is valid during the call.
 func (v View) Acks(fn func(consumer uint32, ack []byte) error) error {
-	return v.scanValues(v.Shard.key(kv.TagAck), nil, func(rest, value []byte) error { return fn(binary.BigEndian.Uint32(rest), value) })
+	return v.ScanValues(v.Shard.Key(kv.TagAck), nil, func(rest, value []byte) error { return fn(binary.BigEndian.Uint32(rest), value) })
 }
 
 // Mark says that at a position of the log a loaded repo was withheld from a consumer, or given to it after all.
@@ -160,9 +160,9 @@ type Mark struct {
 func (s Shard) marksOf(consumer, branch, load uint32) kv.Key {
 	const branched = 1 << 31 // above every load number
 	if branch == 0 {
-		return s.key(kv.TagMark).U32(consumer).U32(load)
+		return s.Key(kv.TagMark).U32(consumer).U32(load)
 	}
-	return s.key(kv.TagMark).U32(consumer).U32(branched).U32(branch).U32(load)
+	return s.Key(kv.TagMark).U32(consumer).U32(branched).U32(branch).U32(load)
 }
 
 // PutMark writes one.
@@ -174,7 +174,7 @@ func (w *Writes) PutMark(consumer uint32, m Mark) {
 	if m.MaybeSent {
 		value = append(value, 1)
 	}
-	w.set(w.Shard.marksOf(consumer, m.Branch, m.Load).U64(m.At), value)
+	w.Set(w.Shard.marksOf(consumer, m.Branch, m.Load).U64(m.At), value)
 }
 
 // LastMark returns a load's last mark at or before a position, or the zero Mark.

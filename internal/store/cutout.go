@@ -101,7 +101,7 @@ func badBlocksAfter(it sstable.Iterator, last, end []byte) (b BadBlocks, ok bool
 	return b, true
 }
 
-func (b BadBlocks) start(copyID uint64) []byte { return b.Shard.key(b.tag).U64(copyID) }
+func (b BadBlocks) start(copyID uint64) []byte { return b.Shard.Key(b.tag).U64(copyID) }
 
 // Unused returns the keys around the blocks that belong to no copy in use, or ErrStillNeeded.
 func (b BadBlocks) Unused(r pebble.Reader) (pebble.KeyRange, error) {

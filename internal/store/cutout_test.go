@@ -25,7 +25,7 @@ type tableRow struct {
 
 // badBlocksOf writes a table with a block for each row, and spoils those whose value is "damaged".
 func badBlocksOf(t *testing.T, rows ...tableRow) []BadBlocks {
-	keyOf := func(r tableRow) kv.Key { return append(damagedShard.key(kv.TagPack).U64(r.copyID), r.path...) }
+	keyOf := func(r tableRow) kv.Key { return append(damagedShard.Key(kv.TagPack).U64(r.copyID), r.path...) }
 	path := filepath.Join(t.TempDir(), "000001.sst")
 	f, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)

@@ -1,7 +1,8 @@
 // Package store lays a shard's data out in Pebble.
 //
 // A [View] reads, and a [Writes] collects a batch that the shard's leader sends
-// through its Raft log. A [Merger] rearranges one replica's app rows by itself.
+// through its Raft log. Beside this package, pebbledb looks after the files, layers keeps
+// the apps' rows, and shardbackup copies a shard out. internal/kv lists the keys.
 //
 // Three things are too large for one batch, and each becomes visible through
 // one small write instead:
@@ -9,7 +10,7 @@
 //   - A repo's records go into the packs of a new copy, which nobody reads
 //     until the repo's state names it.
 //   - An app's rows go into the sorted blocks of a stage, which becomes one of
-//     the layers that readers merge. See layer.go.
+//     the layers that readers merge.
 //   - An app's log items go into a run, which one row of the log points to.
 //
 // All three are named by a number that is never reused. Until publication an

@@ -14,7 +14,7 @@ import (
 
 // Retire has a repo's items erased from the apps' logs.
 func (w *Writes) Retire(repo uint32, did string) {
-	w.set(w.Shard.key(kv.TagRetired).U64(uint64(repo)), []byte(did))
+	w.Set(w.Shard.Key(kv.TagRetired).U64(uint64(repo)), []byte(did))
 }
 
 // Retired returns the repos whose items have yet to be erased.
@@ -28,19 +28,19 @@ func (v View) Retired() (map[uint32]bool, error) {
 }
 
 // Erased undoes Retire.
-func (w *Writes) Erased(repo uint32) { w.delete(w.Shard.key(kv.TagRetired).U64(uint64(repo))) }
+func (w *Writes) Erased(repo uint32) { w.Delete(w.Shard.Key(kv.TagRetired).U64(uint64(repo))) }
 
 // EraseItems overwrites the items of some repos in an app's log, which keeps every position.
 // Items of format 1 name no repo, so they all go. It calls next for the Writes of each segment.
 func (v View) EraseItems(a App, repos map[uint32]bool, next func() (*Writes, error)) error {
-	prefix := v.Shard.key(kv.TagLog).App(a.ID).Clip()
-	return v.scanValues(prefix, kv.Key(nil).U64(a.Start+1), func(end, value []byte) error {
+	prefix := v.Shard.Key(kv.TagLog).App(a.ID).Clip()
+	return v.ScanValues(prefix, kv.Key(nil).U64(a.Start+1), func(end, value []byte) error {
 		var run kv.Key
 		items := bytes.Clone(value[1:])
 		if value[0] == segmentRun {
-			run = append(v.Shard.key(kv.TagRun), value[1:9]...)
+			run = append(v.Shard.Key(kv.TagRun), value[1:9]...)
 			var err error
-			if _, items, err = v.first(run, nil); err != nil {
+			if _, items, err = v.First(run, nil); err != nil {
 				return err
 			}
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,11 +30,13 @@ type Excluded struct {
 	Name string
 }
 
-func (s Shard) excluded(e Excluded) kv.Key { return s.key(kv.TagExclusion).Tag(byte(e.In)).Str(e.Name) }
+func (s Shard) ExcludedKey(e Excluded) kv.Key {
+	return s.Key(kv.TagExclusion).Tag(byte(e.In)).Str(e.Name)
+}
 
 // SetExcluded adds or removes an entry.
 func (w *Writes) SetExcluded(e Excluded, present bool) {
-	k := w.Shard.excluded(e)
+	k := w.Shard.ExcludedKey(e)
 	w.move(!present, k, present, k)
 }
 
@@ -51,25 +54,25 @@ func (w *Writes) moveExclusions(did string, old, now *actor.State) {
 
 // Exclusions returns up to n entries after one, in order, from the lists up to last.
 func (v View) Exclusions(from Excluded, last Exclusion, n int) (entries []Excluded, err error) {
-	err = v.scan(v.Shard.key(kv.TagExclusion), kv.After([]byte(kv.Key{byte(from.In)}.Str(from.Name))), func(rest []byte, _ *pebble.Iterator) error {
+	err = v.ScanKeys(v.Shard.Key(kv.TagExclusion), kv.After([]byte(kv.Key{byte(from.In)}.Str(from.Name))), func(rest []byte, _ *pebble.Iterator) error {
 		if Exclusion(rest[0]) > last {
 			return errStop
 		}
 		entries = append(entries, Excluded{Exclusion(rest[0]), string(rest[1:])})
-		return stopUnless(len(entries) < n)
+		return StopUnless(len(entries) < n)
 	})
 	return entries, err
 }
 
 // IsExcluded reports whether a list has an entry.
 func (v View) IsExcluded(e Excluded) (bool, error) {
-	return v.get(v.Shard.excluded(e), func([]byte) error { return nil })
+	return v.Get(v.Shard.ExcludedKey(e), func([]byte) error { return nil })
 }
 
 // ErasuresDropped returns how many of the shard's erasures have no app rows in this replica's layers.
 // Each replica writes that for itself, and a snapshot carries it along with the layers.
 func (v View) ErasuresDropped() (n uint32, err error) {
-	_, err = v.get(v.Shard.key(kv.TagDropped), func(value []byte) error {
+	_, err = v.Get(v.Shard.Key(kv.TagDropped), func(value []byte) error {
 		n = binary.BigEndian.Uint32(value)
 		return nil
 	})
@@ -78,5 +81,15 @@ func (v View) ErasuresDropped() (n uint32, err error) {
 
 // SetErasuresDropped writes that number.
 func SetErasuresDropped(db *pebble.DB, s Shard, n uint32) error {
-	return db.Set(s.key(kv.TagDropped), kv.Key(nil).U32(n), pebble.NoSync)
+	return db.Set(s.Key(kv.TagDropped), kv.Key(nil).U32(n), pebble.NoSync)
+}
+
+// HiddenHostNames never returns nil.
+func (v View) HiddenHostNames() ([]string, error) {
+	entries, err := v.Exclusions(Excluded{In: HiddenHost}, HiddenHost, math.MaxInt)
+	names := []string{}
+	for _, e := range entries {
+		names = append(names, e.Name)
+	}
+	return names, err
 }

@@ -25,7 +25,7 @@ type Fitting struct {
 
 // Filters returns each value that the header's Collections has had, once.
 func (v View) Filters(h *Header) (filters []collections.Filter, err error) {
-	found, err := v.get(v.Shard.key(kv.TagFilters), func(value []byte) error { return cbor.Unmarshal(value, &filters) })
+	found, err := v.Get(v.Shard.Key(kv.TagFilters), func(value []byte) error { return cbor.Unmarshal(value, &filters) })
 	if !found {
 		filters = []collections.Filter{h.Collections}
 	}
@@ -34,5 +34,5 @@ func (v View) Filters(h *Header) (filters []collections.Filter, err error) {
 
 // PutFilters writes that list.
 func (w *Writes) PutFilters(filters []collections.Filter) {
-	w.setCBOR(w.Shard.key(kv.TagFilters), filters)
+	w.setCBOR(w.Shard.Key(kv.TagFilters), filters)
 }

@@ -38,9 +38,9 @@ func (v View) Fold(copyID uint64, from string, minRows, version int) (*Fold, err
 }
 
 func (f *Fold) prepare(rd *reading, from string, minRows int) error {
-	prefix := rd.view.Shard.key(kv.TagPack).U64(f.copy).Clip()
+	prefix := rd.view.Shard.Key(kv.TagPack).U64(f.copy).Clip()
 	packs := rd.open(prefix, prefix.End())
-	next := rd.rows(rd.view.Shard.key(kv.TagRow).U64(f.copy), kv.Span{Lo: []byte(from)})
+	next := rd.rows(rd.view.Shard.Key(kv.TagRow).U64(f.copy), kv.Span{Lo: []byte(from)})
 	r, ok := next()
 	for ok && f.packs.Len() < foldBytes/2 && len(f.rows)+f.Left < foldRows {
 		packed := packs.SeekGE(append(prefix, r.Key...))
@@ -57,9 +57,9 @@ func (f *Fold) prepare(rd *reading, from string, minRows int) error {
 		value, err := []byte(nil), packs.Error()
 		if packed {
 			if value, err = packs.ValueAndErr(); err == nil {
-				base, err = decodePack(value)
+				base, err = DecodePack(value)
 			}
-			f.packs.delete(packs.Key())
+			f.packs.Delete(packs.Key())
 		}
 		if err == nil {
 			err = f.rewrite(base, top)
@@ -98,12 +98,12 @@ func (f *Fold) rewrite(base, top []kv.Row) error {
 func (f *Fold) WriteTo(w *Writes, rewritten map[string]bool) {
 	w.Add(f.packs)
 	// A backup learns from these marks which packs have changed. Stack.Add dates them.
-	undated, marks := kv.Key(nil).U64(math.MaxUint64), w.Shard.key(kv.TagFolded)
-	must(kv.EachRow(f.packs.Repr(), func(pack kv.Row) { w.set(append(marks, pack.Key[len(marks):]...), undated) }))
-	rows := w.Shard.key(kv.TagRow).U64(f.copy)
+	undated, marks := kv.Key(nil).U64(math.MaxUint64), w.Shard.Key(kv.TagFolded)
+	must(kv.EachRow(f.packs.Repr(), func(pack kv.Row) { w.Set(append(marks, pack.Key[len(marks):]...), undated) }))
+	rows := w.Shard.Key(kv.TagRow).U64(f.copy)
 	for _, r := range f.rows {
 		if !rewritten[string(r.Key)] {
-			w.delete(append(rows, r.Key...))
+			w.Delete(append(rows, r.Key...))
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"iter"
@@ -11,6 +11,8 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/storetest"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/version"
 )
@@ -20,7 +22,7 @@ import (
 func BenchmarkLayouts(b *testing.B) {
 	repos, records := simulated(b)
 	for _, layout := range []string{"packs", "rows", "folded"} {
-		d := newDisk(b, 1)
+		d := storetest.NewDisk(b, 1)
 		var folding time.Duration
 		var foldedBytes int
 		states := make([]actor.State, len(repos))
@@ -31,11 +33,11 @@ func BenchmarkLayouts(b *testing.B) {
 			}
 			id := uint64(i + 1)
 			if states[i] = (actor.State{Copy: id, Root: tree.Root()}); layout == "packs" {
-				d.pack(id, entries)
+				d.Pack(id, entries)
 				continue
 			}
 			for ops := range inOrderOfWriting(entries, 512) {
-				d.write(func(w *Writes) {
+				d.Write(func(w *store.Writes) {
 					for _, e := range ops {
 						w.PutOp(id, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record})
 					}
@@ -46,21 +48,21 @@ func BenchmarkLayouts(b *testing.B) {
 					require.NoError(b, err)
 					w := d.Shard.NewWrites()
 					step.WriteTo(w, nil)
-					d.apply(w)
+					d.Apply(w)
 					from, folding, foldedBytes = step.Next, folding+time.Since(began), foldedBytes+w.Len()
 				}
 			}
 		}
-		require.NoError(b, d.db.Compact(b.Context(), []byte{0}, []byte{0xff}, false))
-		metrics := d.db.Metrics()
+		require.NoError(b, d.DB.Compact(b.Context(), []byte{0}, []byte{0xff}, false))
+		metrics := d.DB.Metrics()
 		size := float64(metrics.Total().TablesSize) + float64(metrics.BlobFiles.LiveSize)
 		b.Run(layout+"/one", func(b *testing.B) {
 			for b.Loop() {
-				i := d.rng.IntN(len(repos))
-				for d.rng.IntN(60_000) >= len(repos[i]) { // Every record is as likely.
-					i = d.rng.IntN(len(repos))
+				i := d.Rand.IntN(len(repos))
+				for d.Rand.IntN(60_000) >= len(repos[i]) { // Every record is as likely.
+					i = d.Rand.IntN(len(repos))
 				}
-				want := repos[i][d.rng.IntN(len(repos[i]))]
+				want := repos[i][d.Rand.IntN(len(repos[i]))]
 				if e, err := d.Record(states[i].Copy, want.Path, nil); err != nil || e.CID != want.CID {
 					b.Fatal(want.Path, err)
 				}

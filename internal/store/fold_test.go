@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"fmt"
@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/storetest"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -26,37 +28,37 @@ func (w watched) NewIter(o *pebble.IterOptions) (*pebble.Iterator, error) {
 // A fold reads the store as it is, so a repair can replace the copy between any two of its reads.
 func TestAFoldOutlivesItsCopy(t *testing.T) {
 	for deleteAt := range 2 {
-		d, reads := newDisk(t, 0), 0
+		d, reads := storetest.NewDisk(t, 0), 0
 		record := atp.Record{0xa0}
-		d.write(func(w *Writes) {
+		d.Write(func(w *store.Writes) {
 			w.PutOp(1, atp.Op{Action: atp.Create, Path: "a.b.c/d", CID: atp.SumCID(atp.CodecCBOR, record), Record: record})
 		})
-		step, err := View{d.Shard, watched{d.db, func() {
+		step, err := store.View{d.Shard, watched{d.DB, func() {
 			if reads++; reads == deleteAt+1 {
-				d.write(func(w *Writes) { require.NoError(t, w.DeleteCopy(d.View, 1)) })
+				d.Write(func(w *store.Writes) { require.NoError(t, w.DeleteCopy(d.View, 1)) })
 			}
 		}}}.Fold(1, "", 1, version.Newest)
 		require.NoError(t, err)
 		require.Greater(t, reads, deleteAt)
 		require.LessOrEqual(t, reads, 2, "a further read needs a case of its own")
 		require.Empty(t, step.Next)
-		require.Empty(t, step.rows)
+		require.Empty(t, step.Rows())
 	}
 }
 
 func TestAFoldPassesOverPacksWithFewRows(t *testing.T) {
-	d, m := newDisk(t, 1), model{}
-	put := func(w *Writes, path string) {
-		e := d.entry(path)
+	d, m := storetest.NewDisk(t, 1), storetest.Records{}
+	put := func(w *store.Writes, path string) {
+		e := d.Entry(path)
 		m[path] = e
-		w.PutOp(testCopy, atp.Op{Action: atp.Create, Path: path, CID: e.CID, Record: e.Record})
+		w.PutOp(storetest.CopyID, atp.Op{Action: atp.Create, Path: path, CID: e.CID, Record: e.Record})
 	}
 	for i := range 5000 {
 		path := fmt.Sprintf("app.test.a/%05d", i)
-		m[path] = d.entry(path)
+		m[path] = d.Entry(path)
 	}
-	d.pack(testCopy, m.sorted("", "", false))
-	d.write(func(w *Writes) {
+	d.Pack(storetest.CopyID, m.Sorted("", "", false))
+	d.Write(func(w *store.Writes) {
 		put(w, "app.test.a/00001")
 		put(w, "app.test.a/04000")
 		for i := range 20 {
@@ -65,12 +67,12 @@ func TestAFoldPassesOverPacksWithFewRows(t *testing.T) {
 		}
 	})
 	for _, want := range []struct{ minRows, left int }{{16, 2}, {1, 0}} {
-		step, err := d.Fold(testCopy, "", want.minRows, version.Newest)
+		step, err := d.Fold(storetest.CopyID, "", want.minRows, version.Newest)
 		require.NoError(t, err)
-		d.write(func(w *Writes) { step.WriteTo(w, nil) })
+		d.Write(func(w *store.Writes) { step.WriteTo(w, nil) })
 		require.Empty(t, step.Next)
 		require.Equal(t, want.left, step.Left)
-		require.Equal(t, want.left, d.count(kv.TagRow))
-		d.compare(m)
+		require.Equal(t, want.left, d.Count(kv.TagRow))
+		d.CompareCopy(m)
 	}
 }

@@ -16,14 +16,14 @@ type Fork struct {
 	Head, Named uint64
 }
 
-func (s Shard) fork(timeline uint32) kv.Key { return s.key(kv.TagFork).U32(timeline % KeptForks) }
+func (s Shard) fork(timeline uint32) kv.Key { return s.Key(kv.TagFork).U32(timeline % KeptForks) }
 
 // PutFork writes one.
 func (w *Writes) PutFork(f Fork) { w.setCBOR(w.Shard.fork(f.Timeline), f) }
 
 // Fork returns the zero Fork unless the timeline is among the log's past ones.
 func (v View) Fork(timeline uint32) (f Fork, err error) {
-	if _, err = v.get(v.Shard.fork(timeline), func(value []byte) error { return cbor.Unmarshal(value, &f) }); f.Timeline != timeline {
+	if _, err = v.Get(v.Shard.fork(timeline), func(value []byte) error { return cbor.Unmarshal(value, &f) }); f.Timeline != timeline {
 		return Fork{}, err
 	}
 	return f, err

@@ -97,7 +97,7 @@ const (
 
 // Header returns the shard's header, whose Format is 0 in a new shard.
 func (v View) Header() (h Header, err error) {
-	_, err = v.get(v.Shard.key(kv.TagHeader), func(value []byte) error { return cbor.Unmarshal(value, &h) })
+	_, err = v.Get(v.Shard.Key(kv.TagHeader), func(value []byte) error { return cbor.Unmarshal(value, &h) })
 	if err == nil && h.Format > version.Newest {
 		err = fmt.Errorf("the data has format %d, and this version reads formats up to %d: run a newer version", h.Format, version.Newest)
 	}
@@ -106,7 +106,7 @@ func (v View) Header() (h Header, err error) {
 
 // HeaderIn returns the header that a batch writes, if it writes one that can be read.
 func (s Shard) HeaderIn(batch []byte) (h Header, found bool) {
-	want := s.key(kv.TagHeader)
+	want := s.Key(kv.TagHeader)
 	for r := batchrepr.Read(batch); ; {
 		kind, k, value, more, _ := r.Next()
 		if !more {
@@ -119,12 +119,12 @@ func (s Shard) HeaderIn(batch []byte) (h Header, found bool) {
 }
 
 // PutHeader writes the header.
-func (w *Writes) PutHeader(h *Header) { w.setCBOR(w.Shard.key(kv.TagHeader), h) }
+func (w *Writes) PutHeader(h *Header) { w.setCBOR(w.Shard.Key(kv.TagHeader), h) }
 
 func (w *Writes) setCBOR(k kv.Key, value any) {
 	b, err := cbor.Marshal(value)
 	must(err)
-	w.set(k, b)
+	w.Set(k, b)
 }
 
 // App is a Go app at one version, as one shard knows it. In format 1 the feed's consumers
@@ -166,7 +166,7 @@ type App struct {
 
 // Apps returns the shard's apps in order of ID.
 func (v View) Apps() (apps []App, err error) {
-	err = v.scanValues(v.Shard.key(kv.TagAppInfo), nil, func(_, value []byte) error {
+	err = v.ScanValues(v.Shard.Key(kv.TagAppInfo), nil, func(_, value []byte) error {
 		apps = append(apps, App{})
 		return cbor.Unmarshal(value, &apps[len(apps)-1])
 	})
@@ -175,25 +175,25 @@ func (v View) Apps() (apps []App, err error) {
 
 // App returns one of them, or the zero App.
 func (v View) App(id uint32) (a App, err error) {
-	_, err = v.get(v.Shard.key(kv.TagAppInfo).U32(id), func(value []byte) error { return cbor.Unmarshal(value, &a) })
+	_, err = v.Get(v.Shard.Key(kv.TagAppInfo).U32(id), func(value []byte) error { return cbor.Unmarshal(value, &a) })
 	return a, err
 }
 
 // PutApp adds or updates an app.
-func (w *Writes) PutApp(a App) { w.setCBOR(w.Shard.key(kv.TagAppInfo).U32(a.ID), a) }
+func (w *Writes) PutApp(a App) { w.setCBOR(w.Shard.Key(kv.TagAppInfo).U32(a.ID), a) }
 
 // DeleteApp removes an app. Trim its log first. Each replica drops its rows as it merges their layers.
 func (w *Writes) DeleteApp(id uint32) {
-	w.delete(w.Shard.key(kv.TagAppInfo).U32(id))
+	w.Delete(w.Shard.Key(kv.TagAppInfo).U32(id))
 	for _, tag := range []byte{kv.TagApp, kv.TagLog} {
-		prefix := w.Shard.key(tag).App(id)
-		w.deleteRange(prefix, prefix.End())
+		prefix := w.Shard.Key(tag).App(id)
+		w.DeleteRange(prefix, prefix.End())
 	}
 }
 
 // HostRows visits the rows that the shard keeps for the hosts it owns.
 func (v View) HostRows(fn func(name string, value []byte)) error {
-	return v.scanValues(v.Shard.key(kv.TagHosts), nil, func(name, value []byte) error {
+	return v.ScanValues(v.Shard.Key(kv.TagHosts), nil, func(name, value []byte) error {
 		fn(string(name), append([]byte{}, value...))
 		return nil
 	})
@@ -201,18 +201,18 @@ func (v View) HostRows(fn func(name string, value []byte)) error {
 
 // PutHostRow writes one of those rows; nil deletes it.
 func (w *Writes) PutHostRow(name string, value []byte) {
-	if k := w.Shard.key(kv.TagHosts).Str(name); value == nil {
-		w.delete(k)
+	if k := w.Shard.Key(kv.TagHosts).Str(name); value == nil {
+		w.Delete(k)
 	} else {
-		w.set(k, value)
+		w.Set(k, value)
 	}
 }
 
 // Intend marks id as written but not published.
-func (w *Writes) Intend(id uint64) { w.set(w.Shard.key(kv.TagIntent).U64(id), nil) }
+func (w *Writes) Intend(id uint64) { w.Set(w.Shard.Key(kv.TagIntent).U64(id), nil) }
 
 // Fulfil removes that mark.
-func (w *Writes) Fulfil(id uint64) { w.delete(w.Shard.key(kv.TagIntent).U64(id)) }
+func (w *Writes) Fulfil(id uint64) { w.Delete(w.Shard.Key(kv.TagIntent).U64(id)) }
 
 // Intents returns the marked IDs.
 func (v View) Intents() ([]uint64, error) { return v.ids(kv.TagIntent) }
@@ -220,7 +220,7 @@ func (v View) Intents() ([]uint64, error) { return v.ids(kv.TagIntent) }
 // Abandon removes all that v shows under a marked ID.
 func (w *Writes) Abandon(v View, id uint64) error {
 	for _, tag := range []byte{kv.TagPack, kv.TagStage, kv.TagOldStage, kv.TagRun} {
-		if err := w.deletePrefix(v, w.Shard.key(tag).U64(id)); err != nil {
+		if err := w.deletePrefix(v, w.Shard.Key(tag).U64(id)); err != nil {
 			return err
 		}
 	}
@@ -229,7 +229,7 @@ func (w *Writes) Abandon(v View, id uint64) error {
 }
 
 func (v View) ids(tag byte) (ids []uint64, err error) {
-	err = v.scanValues(v.Shard.key(tag), nil, func(rest, _ []byte) error {
+	err = v.ScanValues(v.Shard.Key(tag), nil, func(rest, _ []byte) error {
 		ids = append(ids, binary.BigEndian.Uint64(rest))
 		return nil
 	})

@@ -16,16 +16,16 @@ import (
 type Identity struct{ Key, Host string }
 
 func (w *Writes) putIdentity(did string, s *actor.State) {
-	k := w.Shard.key(kv.TagIdentity).Str(did)
+	k := w.Shard.Key(kv.TagIdentity).Str(did)
 	if s.Key == "" || s.Status == actor.Erased { // Its state keeps them until the purge has ended.
-		w.delete(k)
+		w.Delete(k)
 		return
 	}
-	w.set(k, kv.Key(nil).Host(s.Key.String()).Str(s.Host))
+	w.Set(k, kv.Key(nil).Host(s.Key.String()).Str(s.Host))
 }
 
-// splitIdentity returns the parts of a row, in place.
-func splitIdentity(value []byte) (multikey, host []byte, err error) {
+// SplitIdentity returns the parts of a row, in place.
+func SplitIdentity(value []byte) (multikey, host []byte, err error) {
 	multikey, host, ok := bytes.Cut(value, []byte{0})
 	if !ok {
 		return nil, nil, fmt.Errorf("%w: identity", ErrCorrupt)

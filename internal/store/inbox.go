@@ -30,16 +30,16 @@ type InboxRow struct {
 }
 
 func (s Shard) inbox(repo uint32, k InboxKey) kv.Key {
-	return s.key(kv.TagInbox).U32(repo).Str(string(k))
+	return s.Key(kv.TagInbox).U32(repo).Str(string(k))
 }
 
 // PutInbox stores a frame.
 func (w *Writes) PutInbox(repo uint32, r InboxRow) {
-	w.set(w.Shard.inbox(repo, r.Key), append(kv.Key(nil).U32(r.Stored.Asked), r.Frame...))
+	w.Set(w.Shard.inbox(repo, r.Key), append(kv.Key(nil).U32(r.Stored.Asked), r.Frame...))
 }
 
 // DeleteInbox removes a frame.
-func (w *Writes) DeleteInbox(repo uint32, k InboxKey) { w.delete(w.Shard.inbox(repo, k)) }
+func (w *Writes) DeleteInbox(repo uint32, k InboxKey) { w.Delete(w.Shard.inbox(repo, k)) }
 
 // ClearInbox removes every frame that v shows.
 func (w *Writes) ClearInbox(v View, repo uint32) error {
@@ -49,19 +49,19 @@ func (w *Writes) ClearInbox(v View, repo uint32) error {
 // InInbox reports whether a frame is stored already.
 func (v View) InInbox(repo uint32, k InboxKey, pending *Pending) (bool, error) {
 	full := v.Shard.inbox(repo, k)
-	if r, found := pending.find(full); found {
+	if r, found := pending.Find(full); found {
 		return !r.Deleted, nil
 	}
-	return v.get(full, func([]byte) error { return nil })
+	return v.Get(full, func([]byte) error { return nil })
 }
 
 // Inbox returns up to n frames after a key, and no more than about 4 MB.
 func (v View) Inbox(repo uint32, afterKey InboxKey, n int) (rows []InboxRow, err error) {
 	size := 0
-	err = v.scanValues(v.Shard.inbox(repo, ""), kv.After(string(afterKey)), func(rest, value []byte) error {
+	err = v.ScanValues(v.Shard.inbox(repo, ""), kv.After(string(afterKey)), func(rest, value []byte) error {
 		rows = append(rows, InboxRow{InboxKey(rest), actor.Stored{Asked: binary.BigEndian.Uint32(value)}, bytes.Clone(value[4:])})
 		size += len(value)
-		return stopUnless(len(rows) < n && size < 4<<20)
+		return StopUnless(len(rows) < n && size < 4<<20)
 	})
 	return rows, err
 }

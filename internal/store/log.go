@@ -71,7 +71,7 @@ func (s *Items) append(flags uint64, item []byte) {
 
 // PutSegment writes items that end at a position.
 func (w *Writes) PutSegment(app uint32, end uint64, items []byte) {
-	k := w.Shard.key(kv.TagLog).App(app).U64(end)
+	k := w.Shard.Key(kv.TagLog).App(app).U64(end)
 	op := w.batch.SetDeferred(len(k), 1+len(items))
 	copy(op.Key, k)
 	op.Value[0] = segmentInline
@@ -81,17 +81,17 @@ func (w *Writes) PutSegment(app uint32, end uint64, items []byte) {
 
 // PutRunPart writes items that end at an offset in a run.
 func (w *Writes) PutRunPart(run, end uint64, items []byte) {
-	w.set(w.Shard.key(kv.TagRun).U64(run).U64(end), items)
+	w.Set(w.Shard.Key(kv.TagRun).U64(run).U64(end), items)
 }
 
 // PutRun gives a run of the given length its place in the log.
 func (w *Writes) PutRun(app uint32, end, run, length uint64) {
-	w.set(w.Shard.key(kv.TagLog).App(app).U64(end), kv.Key{segmentRun}.U64(run).U64(length))
+	w.Set(w.Shard.Key(kv.TagLog).App(app).U64(end), kv.Key{segmentRun}.U64(run).U64(length))
 }
 
 // LogHead returns the position at which an app's log ends.
 func (v View) LogHead(a App) (uint64, error) {
-	prefix := v.Shard.key(kv.TagLog).App(a.ID)
+	prefix := v.Shard.Key(kv.TagLog).App(a.ID)
 	head := a.Start
 	rd := reading{view: v}
 	if it := rd.open(prefix.Clip().U64(a.Start), prefix.End()); it != nil && it.Last() {
@@ -120,22 +120,22 @@ func (v View) ReadLog(app uint32, from uint64, maxBytes int, exact bool) (items 
 			return err
 		}
 		maxBytes -= int(min(end-from, uint64(len(segment))))
-		return stopUnless(maxBytes > 0 || len(items) == 0)
+		return StopUnless(maxBytes > 0 || len(items) == 0)
 	}
-	err = v.scanValues(v.Shard.key(kv.TagLog).App(app), kv.Key(nil).U64(from+1), func(rest, value []byte) error {
+	err = v.ScanValues(v.Shard.Key(kv.TagLog).App(app), kv.Key(nil).U64(from+1), func(rest, value []byte) error {
 		end := binary.BigEndian.Uint64(rest)
 		if value[0] == segmentInline {
 			return take(end, value[1:])
 		}
 		start := end - binary.BigEndian.Uint64(value[9:])
-		run := append(v.Shard.key(kv.TagRun), value[1:9]...)
-		err := v.scanValues(run, kv.Key(nil).U64(max(from, start)-start+1), func(rest, part []byte) error {
+		run := append(v.Shard.Key(kv.TagRun), value[1:9]...)
+		err := v.ScanValues(run, kv.Key(nil).U64(max(from, start)-start+1), func(rest, part []byte) error {
 			return take(start+binary.BigEndian.Uint64(rest), part)
 		})
 		if err != nil {
 			return err
 		}
-		return stopUnless(maxBytes > 0 || len(items) == 0)
+		return StopUnless(maxBytes > 0 || len(items) == 0)
 	})
 	return items, err
 }
@@ -162,9 +162,9 @@ func appendItems(items []LogItem, end uint64, segment []byte, from uint64, exact
 // TrimLog removes the segments that end at or before upTo, and returns where
 // the log then starts.
 func (w *Writes) TrimLog(v View, a App, upTo uint64) (start uint64, err error) {
-	prefix := w.Shard.key(kv.TagLog).App(a.ID).Clip()
+	prefix := w.Shard.Key(kv.TagLog).App(a.ID).Clip()
 	start = a.Start
-	err = v.scan(prefix, kv.Key(nil).U64(a.Start+1), func(rest []byte, it *pebble.Iterator) error {
+	err = v.ScanKeys(prefix, kv.Key(nil).U64(a.Start+1), func(rest []byte, it *pebble.Iterator) error {
 		end := binary.BigEndian.Uint64(rest)
 		if end > upTo {
 			return errStop
@@ -172,12 +172,12 @@ func (w *Writes) TrimLog(v View, a App, upTo uint64) (start uint64, err error) {
 		start = end
 		// Only a value of a pointer's size is worth fetching.
 		if lazy := it.LazyValue(); lazy.Len() == 17 && it.Value()[0] == segmentRun {
-			return w.deletePrefix(v, append(w.Shard.key(kv.TagRun), it.Value()[1:9]...))
+			return w.deletePrefix(v, append(w.Shard.Key(kv.TagRun), it.Value()[1:9]...))
 		}
 		return nil
 	})
 	if err == nil && start > a.Start {
-		w.deleteRange(prefix.U64(a.Start), prefix.U64(start+1))
+		w.DeleteRange(prefix.U64(a.Start), prefix.U64(start+1))
 	}
 	return start, err
 }

@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"slices"
@@ -9,29 +9,31 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/storetest"
 )
 
 // logModel is what an app's log should hold.
 type logModel struct {
-	*disk
-	app   App
+	*storetest.Disk
+	app   store.App
 	head  uint64
-	items []LogItem
+	items []store.LogItem
 	runs  uint64
 }
 
 // segment makes a few items that follow the head.
 func (m *logModel) segment() []byte {
-	var s Items
-	for range 1 + m.rng.IntN(4) {
+	var s store.Items
+	for range 1 + m.Rand.IntN(4) {
 		before := len(s.Bytes)
 		// Fourteen bytes make a segment that is as long as a run's pointer.
-		item := LogItem{Data: m.text(2, "\x01", strings.Repeat("\x01", 14), strings.Repeat("long", 400)), More: m.rng.IntN(2) == 0}
+		item := store.LogItem{Data: m.Text(2, "\x01", strings.Repeat("\x01", 14), strings.Repeat("long", 400)), More: m.Rand.IntN(2) == 0}
 		if s.Append(item.Data); item.More {
 			s.Continue()
 		}
-		item.start = m.head
+		item.SetStart(m.head)
 		m.head += uint64(len(s.Bytes) - before)
 		item.End = m.head
 		m.items = append(m.items, item)
@@ -39,10 +41,10 @@ func (m *logModel) segment() []byte {
 	return s.Bytes
 }
 
-func (m *logModel) grow(w *Writes) {
-	if start := m.head; m.rng.IntN(4) == 0 {
+func (m *logModel) grow(w *store.Writes) {
+	if start := m.head; m.Rand.IntN(4) == 0 {
 		m.runs++
-		for range 1 + m.rng.IntN(3) {
+		for range 1 + m.Rand.IntN(3) {
 			part := m.segment()
 			w.PutRunPart(m.runs, m.head-start, part)
 		}
@@ -54,84 +56,84 @@ func (m *logModel) grow(w *Writes) {
 }
 
 func (m *logModel) trim(upTo uint64) {
-	m.write(func(w *Writes) {
+	m.Write(func(w *store.Writes) {
 		start, err := w.TrimLog(m.View, m.app, upTo)
-		require.NoError(m.t, err)
-		require.LessOrEqual(m.t, start, upTo)
+		require.NoError(m.T, err)
+		require.LessOrEqual(m.T, start, upTo)
 		m.app.Start = start
 	})
-	m.items = slices.DeleteFunc(m.items, func(item LogItem) bool { return item.End <= m.app.Start })
+	m.items = slices.DeleteFunc(m.items, func(item store.LogItem) bool { return item.End <= m.app.Start })
 }
 
 // compare reads in small pages from a random item on.
 func (m *logModel) compare() {
 	head, err := m.LogHead(m.app)
-	require.NoError(m.t, err)
-	require.Equal(m.t, m.head, head)
+	require.NoError(m.T, err)
+	require.Equal(m.T, m.head, head)
 	from, want := m.app.Start, m.items
-	if skip := m.rng.IntN(len(want) + 1); skip > 0 {
+	if skip := m.Rand.IntN(len(want) + 1); skip > 0 {
 		from, want = want[skip-1].End, want[skip:]
 	}
 	if len(want) > 0 {
 		_, err := m.ReadLog(m.app.ID, from+1, 1, true)
-		require.ErrorIs(m.t, err, ErrLogPosition)
+		require.ErrorIs(m.T, err, store.ErrLogPosition)
 		loose, err := m.ReadLog(m.app.ID, from+1, 1<<20, false)
-		require.NoError(m.t, err)
-		require.Equal(m.t, want[1:], append([]LogItem{}, loose...))
+		require.NoError(m.T, err)
+		require.Equal(m.T, want[1:], append([]store.LogItem{}, loose...))
 	}
 	for {
-		page, err := m.ReadLog(m.app.ID, from, 1+m.rng.IntN(4000), true)
-		require.NoError(m.t, err)
+		page, err := m.ReadLog(m.app.ID, from, 1+m.Rand.IntN(4000), true)
+		require.NoError(m.T, err)
 		if len(page) == 0 {
-			require.Empty(m.t, want)
+			require.Empty(m.T, want)
 			return
 		}
-		require.Equal(m.t, want[:len(page)], page)
+		require.Equal(m.T, want[:len(page)], page)
 		from, want = page[len(page)-1].End, want[len(page):]
 	}
 }
 
 func TestLogAgreesWithAListThroughRunsAndTrims(t *testing.T) {
-	eachSeed(t, 8, func(t *testing.T, d *disk) {
-		start := 1 + d.rng.Uint64N(1000)
-		m := &logModel{disk: d, app: App{ID: 255, Start: start}, head: start}
-		d.write(func(w *Writes) { w.PutSegment(256, 2, []byte{0, 0}) })
+	storetest.EachSeed(t, 8, func(t *testing.T, d *storetest.Disk) {
+		start := 1 + d.Rand.Uint64N(1000)
+		m := &logModel{Disk: d, app: store.App{ID: 255, Start: start}, head: start}
+		d.Write(func(w *store.Writes) { w.PutSegment(256, 2, []byte{0, 0}) })
 		for range 80 {
-			if d.write(m.grow); d.rng.IntN(6) == 0 {
-				m.trim(m.app.Start + d.rng.Uint64N(m.head-m.app.Start+1))
+			if d.Write(m.grow); d.Rand.IntN(6) == 0 {
+				m.trim(m.app.Start + d.Rand.Uint64N(m.head-m.app.Start+1))
 			}
 			m.compare()
 		}
 		require.Positive(t, m.runs)
 		m.trim(m.head)
 		m.compare()
-		require.Equal(t, []int{1, 0}, []int{d.count(kv.TagLog), d.count(kv.TagRun)})
+		require.Equal(t, []int{1, 0}, []int{d.Count(kv.TagLog), d.Count(kv.TagRun)})
 	})
 }
 
 func TestAPurgedReposItemsAreLeftOutUnderItsName(t *testing.T) {
-	eachSeed(t, 1, func(t *testing.T, d *disk) {
+	storetest.EachSeed(t, 1, func(t *testing.T, d *storetest.Disk) {
 		const repo, did = 7, "did:web:gone.example"
-		all := []LogItem{{start: 1, End: 4, repo: repo}}
+		all := []store.LogItem{store.NewLogItem(1, 4, repo)}
 		for _, step := range []struct {
-			write func(*Writes)
+			write func(*store.Writes)
 			name  string
-		}{{func(w *Writes) { w.Retire(repo, did) }, did}, {func(w *Writes) { w.Erased(repo) }, ""}} {
-			d.write(step.write)
+		}{{func(w *store.Writes) { w.Retire(repo, did) }, did}, {func(w *store.Writes) { w.Erased(repo) }, ""}} {
+			d.Write(step.write)
 			tail, err := d.TailOf(all, 1)
 			require.NoError(t, err)
-			require.Equal(t, Tail{Omitted: []string{step.name}, After: 4}, tail)
+			require.Equal(t, store.Tail{Omitted: []string{step.name}, After: 4}, tail)
 		}
 	})
 }
 
 func TestATailPassesAnAccountWhoseWithdrawalIsDue(t *testing.T) {
-	eachSeed(t, 1, func(t *testing.T, d *disk) {
+	storetest.EachSeed(t, 1, func(t *testing.T, d *storetest.Disk) {
 		const did = "did:web:hidden.example"
 		s := actor.State{ID: 7, Rev: 1, Root: atp.SumCID(atp.CodecCBOR, nil), Apps: 1, Status: actor.Deactivated, Withdraw: true}
-		d.write(func(w *Writes) { w.PutState(did, &actor.State{}, &s) })
-		tail, err := d.TailOf([]LogItem{{start: 1, End: 4, repo: 7}}, 1)
+		d.Write(func(w *store.Writes) { w.PutState(did, &actor.State{}, &s) })
+		tail, err := d.TailOf([]store.LogItem{store.NewLogItem(1, 4, 7)}, 1)
 		require.NoError(t, err)
-		require.Equal(t, Tail{Omitted: []string{did}, After: 4}, tail)
+		require.Equal(t, store.Tail{Omitted: []string{did}, After: 4}, tail)
 	})
 }

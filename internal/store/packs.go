@@ -84,17 +84,17 @@ func (p *Packer) add(w *Writes, path, stored []byte) {
 // Flush adds the unfinished pack to w.
 func (p *Packer) Flush(w *Writes) {
 	if last, packed := p.writer.Finish(); packed != nil {
-		w.set(append(w.Shard.key(kv.TagPack).U64(p.copy), last...), packed)
+		w.Set(append(w.Shard.Key(kv.TagPack).U64(p.copy), last...), packed)
 	}
 }
 
-func decodePack(packed []byte) ([]kv.Row, error) {
+func DecodePack(packed []byte) ([]kv.Row, error) {
 	rows, err := pack.Decode(packed)
 	return rows, packDamage(err)
 }
 
-// onlyPath is decodePack for a reader that wants nothing past one path.
-func onlyPath(path []byte) func([]byte) ([]kv.Row, error) {
+// OnlyPath is decodePack for a reader that wants nothing past one path.
+func OnlyPath(path []byte) func([]byte) ([]kv.Row, error) {
 	return func(packed []byte) ([]kv.Row, error) {
 		rows, err := pack.Seek(packed, path)
 		return rows, packDamage(err)

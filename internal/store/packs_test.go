@@ -12,7 +12,7 @@ import (
 
 func TestASmallPackThatClaimsToBeLargeIsDamage(t *testing.T) {
 	const noBits, inS2 = 0, 0
-	for _, read := range []func([]byte) ([]kv.Row, error){decodePack, onlyPath([]byte("a.c/"))} {
+	for _, read := range []func([]byte) ([]kv.Row, error){DecodePack, OnlyPath([]byte("a.c/"))} {
 		_, err := read(binary.AppendUvarint([]byte{noBits, inS2}, 1<<30))
 		require.ErrorIs(t, err, ErrCorrupt)
 		require.ErrorIs(t, err, s2.ErrTooLarge)

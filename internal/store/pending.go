@@ -38,8 +38,8 @@ func (p *Pending) DropOldest() {
 	}))
 }
 
-// find returns the last write to k.
-func (p *Pending) find(k []byte) (last kv.Row, found bool) {
+// Find returns the last write to k.
+func (p *Pending) Find(k []byte) (last kv.Row, found bool) {
 	if p == nil {
 		return kv.Row{}, false
 	}

@@ -10,8 +10,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
-func pendingOf(writes ...*Writes) *Pending { return &Pending{writes: writes} }
-
 func TestPendingFindsTheLastWriteThatItStillHas(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	anyKey := func() []byte { return fmt.Append(nil, rng.IntN(30)) }
@@ -21,8 +19,8 @@ func TestPendingFindsTheLastWriteThatItStillHas(t *testing.T) {
 		case n < 2 && len(p.writes) < 20:
 			w := Shard(0).NewWrites()
 			for range rng.IntN(4) {
-				w.set(anyKey(), fmt.Append(nil, i))
-				w.delete(anyKey())
+				w.Set(anyKey(), fmt.Append(nil, i))
+				w.Delete(anyKey())
 			}
 			p.Add(w)
 		case n < 4 && len(p.writes) > 0:
@@ -36,7 +34,7 @@ func TestPendingFindsTheLastWriteThatItStillHas(t *testing.T) {
 					}
 				}))
 			}
-			have, found := p.find(k)
+			have, found := p.Find(k)
 			require.Equal(t, want, have)
 			require.Equal(t, want.Key != nil, found)
 		}

@@ -18,7 +18,7 @@ func (w *Writes) PutOp(copyID uint64, op atp.Op) {
 		e := atp.Entry{CID: op.CID, Record: op.Record}
 		value = appendStored(make([]byte, 0, storedLen(e)), e)
 	}
-	w.set(w.Shard.key(kv.TagRow).U64(copyID).Str(op.Path), value)
+	w.Set(w.Shard.Key(kv.TagRow).U64(copyID).Str(op.Path), value)
 }
 
 // copyTags start the keys that belong to a copy.
@@ -27,7 +27,7 @@ var copyTags = []byte{kv.TagPack, kv.TagRow, kv.TagFolded}
 // DeleteCopy removes a copy that v shows in full.
 func (w *Writes) DeleteCopy(v View, copyID uint64) error {
 	for _, tag := range copyTags {
-		if err := w.deletePrefix(v, w.Shard.key(tag).U64(copyID)); err != nil {
+		if err := w.deletePrefix(v, w.Shard.Key(tag).U64(copyID)); err != nil {
 			return err
 		}
 	}
@@ -36,8 +36,8 @@ func (w *Writes) DeleteCopy(v View, copyID uint64) error {
 
 // Record returns the record at path, or the zero Entry.
 func (v View) Record(copyID uint64, path string, pending *Pending) (_ atp.Entry, err error) {
-	k := v.Shard.key(kv.TagRow).U64(copyID).Str(path)
-	r, found := pending.find(k)
+	k := v.Shard.Key(kv.TagRow).U64(copyID).Str(path)
+	r, found := pending.Find(k)
 	// Only a fold removes a row, and the store has its value before and after.
 	if !found || r.Deleted {
 		r.Value, err = v.copyOf(k)
@@ -45,7 +45,7 @@ func (v View) Record(copyID uint64, path string, pending *Pending) (_ atp.Entry,
 	}
 	if !found && err == nil {
 		rd := reading{view: v}
-		r, _ = rd.chunks(v.Shard.key(kv.TagPack).U64(copyID), kv.Span{Lo: []byte(path), Hi: kv.After(path)}, onlyPath([]byte(path)))()
+		r, _ = rd.chunks(v.Shard.Key(kv.TagPack).U64(copyID), kv.Span{Lo: []byte(path), Hi: kv.After(path)}, OnlyPath([]byte(path)))()
 		err = rd.close()
 	}
 	if err != nil || len(r.Value) == 0 {
@@ -73,8 +73,8 @@ func (v View) recordRows(copyID uint64, lo, hi string, reverse bool) iter.Seq2[k
 		rd := reading{view: v}
 		defer rd.close() // Checked below, unless the caller has stopped.
 		next := overlay(
-			rd.chunks(v.Shard.key(kv.TagPack).U64(copyID), s, decodePack),
-			rd.rows(v.Shard.key(kv.TagRow).U64(copyID), s), reverse)
+			rd.chunks(v.Shard.Key(kv.TagPack).U64(copyID), s, DecodePack),
+			rd.rows(v.Shard.Key(kv.TagRow).U64(copyID), s), reverse)
 		for r, ok := next(); ok && rd.err == nil; r, ok = next() {
 			if len(r.Value) > 0 && !yield(r, nil) {
 				return

@@ -22,11 +22,11 @@ type Review struct {
 }
 
 // It lies beside the header, which is written far more often.
-func (s Shard) reviewKey() kv.Key { return s.key(kv.TagHeader).Tag('r') }
+func (s Shard) reviewKey() kv.Key { return s.Key(kv.TagHeader).Tag('r') }
 
 // Reviews returns the zero value if none is stored.
 func (v View) Reviews() (r Reviews, err error) {
-	_, err = v.get(v.Shard.reviewKey(), func(value []byte) error { return cbor.Unmarshal(value, &r) })
+	_, err = v.Get(v.Shard.reviewKey(), func(value []byte) error { return cbor.Unmarshal(value, &r) })
 	return r, err
 }
 

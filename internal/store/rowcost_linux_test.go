@@ -104,7 +104,7 @@ func BenchmarkRowsAtDepth(b *testing.B) {
 			did, s := m.states(repo)
 			w.PutState(did, &s[2], &s[3])
 			if records := []int{0, 0, 0, 1, 2, 3, 6, 14, 20, 20}[m.noise.Uint64()%10]; records > 0 {
-				w.set(w.Shard.key(kv.TagPack).U64(s[3].Copy).Str("app.bsky.graph.follow/"+s[3].Rev.String()), m.random(150+100*records))
+				w.Set(w.Shard.Key(kv.TagPack).U64(s[3].Copy).Str("app.bsky.graph.follow/"+s[3].Rev.String()), m.random(150+100*records))
 			}
 			w.PutLoad(Load{Number: s[3].ID, DID: did})
 			w.PutChange(m.position, append(m.random(20), did+s[3].Handle+s[3].Host...))
@@ -123,7 +123,7 @@ func BenchmarkRowsAtDepth(b *testing.B) {
 			w.PutChange(m.position, append(m.random(28), did+s[3].Handle+s[3].Host+op.Path+string(op.Record)...))
 			// Folds add packs, and the log is trimmed in steps.
 			if ofShard := commit / *modelShards; ofShard%200 == 0 {
-				w.set(w.Shard.key(kv.TagPack).U64(s[3].Copy).Str(op.Path), m.random(200*80))
+				w.Set(w.Shard.Key(kv.TagPack).U64(s[3].Copy).Str(op.Path), m.random(200*80))
 			} else if ofShard%1000 == 1 {
 				_, err := w.TrimChanges(View{w.Shard, db}, 0, m.position-min(m.position, uint64(*modelCommits/4*meanStep)))
 				must(err)

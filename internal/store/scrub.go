@@ -51,7 +51,7 @@ const (
 func (s Shard) localKey(kind byte) kv.Key { return kv.Key{0xff, 0xfe, kind}.U32(uint32(s)) }
 
 func readLocal[T any](v View, kind byte) (p T, err error) {
-	_, err = v.get(v.Shard.localKey(kind), func(value []byte) error { return cbor.Unmarshal(value, &p) })
+	_, err = v.Get(v.Shard.localKey(kind), func(value []byte) error { return cbor.Unmarshal(value, &p) })
 	return p, err
 }
 

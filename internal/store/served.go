@@ -77,7 +77,7 @@ func (known itemOwners) of(v View, item LogItem) (owner itemOwner, err error) {
 		owner.served = len(retired) == 0
 	} else if owner.did, owner.served, err = v.Owner(item.repo); owner.did == "" && err == nil {
 		var purged []byte
-		purged, err = v.copyOf(v.Shard.key(kv.TagRetired).U64(uint64(item.repo)))
+		purged, err = v.copyOf(v.Shard.Key(kv.TagRetired).U64(uint64(item.repo)))
 		owner.did = string(purged)
 	}
 	known[item.repo] = owner

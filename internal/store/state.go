@@ -16,30 +16,30 @@ func NewState() actor.State { return actor.State{Class: actor.Backfill} }
 // State returns a repo's state, or NewState.
 func (v View) State(did string) (s actor.State, err error) {
 	s = NewState()
-	_, err = v.get(v.Shard.key(kv.TagState).Str(did), func(value []byte) error { return decodeState(value, &s) })
+	_, err = v.Get(v.Shard.Key(kv.TagState).Str(did), func(value []byte) error { return DecodeState(value, &s) })
 	return s, err
 }
 
 // States visits the repos after a DID, in order, while fn returns true.
 func (v View) States(afterDID string, fn func(did string, s *actor.State) bool) error {
-	return v.scanValues(v.Shard.key(kv.TagState), kv.After(afterDID), func(did, value []byte) error {
+	return v.ScanValues(v.Shard.Key(kv.TagState), kv.After(afterDID), func(did, value []byte) error {
 		var s actor.State
-		if err := decodeState(value, &s); err != nil {
+		if err := DecodeState(value, &s); err != nil {
 			return err
 		}
-		return stopUnless(fn(string(did), &s))
+		return StopUnless(fn(string(did), &s))
 	})
 }
 
 // StateDIDs visits the DIDs that have a state.
 func (v View) StateDIDs(fn func(did string)) error {
-	return v.scan(v.Shard.key(kv.TagState), nil, func(did []byte, _ *pebble.Iterator) error {
+	return v.ScanKeys(v.Shard.Key(kv.TagState), nil, func(did []byte, _ *pebble.Iterator) error {
 		fn(string(did))
 		return nil
 	})
 }
 
-func stopUnless(more bool) error {
+func StopUnless(more bool) error {
 	if more {
 		return nil
 	}
@@ -67,7 +67,7 @@ func QueueOf(s *actor.State) (Queue, bool) {
 	return Queue{s.Host, class}, s.Host != ""
 }
 
-func (s Shard) queue(q Queue) kv.Key { return s.key(kv.TagWanted).Host(q.Host).Tag(byte(q.Class)) }
+func (s Shard) queue(q Queue) kv.Key { return s.Key(kv.TagWanted).Host(q.Host).Tag(byte(q.Class)) }
 
 // PutState writes a repo's state. The rows that index repos are all derived
 // from it here, so they cannot disagree with it. old is what was stored before.
@@ -75,7 +75,7 @@ func (s Shard) queue(q Queue) kv.Key { return s.key(kv.TagWanted).Host(q.Host).T
 func (w *Writes) PutState(did string, old, now *actor.State) (row []byte) {
 	s := w.Shard
 	row = encodeState(now)
-	w.set(s.key(kv.TagState).Str(did), row)
+	w.Set(s.Key(kv.TagState).Str(did), row)
 
 	if old.Key != now.Key || now.Key != "" && (old.Host != now.Host || now.Status == actor.Erased) {
 		w.putIdentity(did, now)
@@ -85,7 +85,7 @@ func (w *Writes) PutState(did string, old, now *actor.State) (row []byte) {
 		w.move(wasWanted, s.queue(was).Str(did), wanted, s.queue(is).Str(did))
 	}
 	w.moveAwaited(did, old, now)
-	timer := func(at actor.Time) kv.Key { return s.key(kv.TagTimer).U64(uint64(at)).Str(did) }
+	timer := func(at actor.Time) kv.Key { return s.Key(kv.TagTimer).U64(uint64(at)).Str(did) }
 	hadWork, hasWork := old.HasWorkInHand(), now.HasWorkInHand()
 	if hadWork != hasWork {
 		w.move(hadWork, timer(atTakeover), hasWork, timer(atTakeover))
@@ -94,17 +94,17 @@ func (w *Writes) PutState(did string, old, now *actor.State) (row []byte) {
 		w.move(was != 0 && was != is, timer(was), is != 0, timer(is))
 	}
 	if old.Loaded() != now.Loaded() || now.Loaded() && (old.Host != now.Host || old.ID != now.ID) {
-		w.move(old.Loaded(), s.key(kv.TagHostRepo).Host(old.Host).U32(old.ID), now.Loaded(), s.key(kv.TagHostRepo).Host(now.Host).U32(now.ID))
+		w.move(old.Loaded(), s.Key(kv.TagHostRepo).Host(old.Host).U32(old.ID), now.Loaded(), s.Key(kv.TagHostRepo).Host(now.Host).U32(now.ID))
 	}
 	if old.Rev != 0 && old.ID != now.ID {
-		w.delete(s.key(kv.TagOwner).U32(old.ID))
+		w.Delete(s.Key(kv.TagOwner).U32(old.ID))
 	}
 	if now.Loaded() && (!old.Loaded() || old.ID != now.ID) || old.ID == now.ID && old.Served() != now.Served() {
 		served := byte(0)
 		if now.Served() {
 			served = 1
 		}
-		w.set(s.key(kv.TagOwner).U32(now.ID), append([]byte{served}, did...))
+		w.Set(s.Key(kv.TagOwner).U32(now.ID), append([]byte{served}, did...))
 	}
 	if was, is := tallyOf(old), tallyOf(now); was != is || old.Host != now.Host {
 		w.tally(old.Host, was, -1)
@@ -119,16 +119,16 @@ func (w *Writes) PutState(did string, old, now *actor.State) (row []byte) {
 
 func (w *Writes) move(had bool, from kv.Key, has bool, to kv.Key) {
 	if had {
-		w.delete(from)
+		w.Delete(from)
 	}
 	if has {
-		w.set(to, nil)
+		w.Set(to, nil)
 	}
 }
 
 // Owner returns the DID of a repo that is loaded, and whether it is served. A purge retires the ID, which then has none.
 func (v View) Owner(repo uint32) (did string, served bool, err error) {
-	_, err = v.get(v.Shard.key(kv.TagOwner).U32(repo), func(value []byte) error {
+	_, err = v.Get(v.Shard.Key(kv.TagOwner).U32(repo), func(value []byte) error {
 		did, served = string(value[1:]), value[0] == 1
 		return nil
 	})
@@ -137,23 +137,23 @@ func (v View) Owner(repo uint32) (did string, served bool, err error) {
 
 // HostRepos visits the IDs of a host's loaded repos, from one on.
 func (v View) HostRepos(host string, from uint32, fn func(repo uint32) error) error {
-	return v.scan(v.Shard.key(kv.TagHostRepo).Host(host), kv.Key(nil).U32(from), func(rest []byte, _ *pebble.Iterator) error {
+	return v.ScanKeys(v.Shard.Key(kv.TagHostRepo).Host(host), kv.Key(nil).U32(from), func(rest []byte, _ *pebble.Iterator) error {
 		return fn(binary.BigEndian.Uint32(rest))
 	})
 }
 
 // Wanted returns up to n DIDs of a queue, after a DID.
 func (v View) Wanted(q Queue, afterDID string, n int) (dids []string, err error) {
-	err = v.scan(v.Shard.queue(q), kv.After(afterDID), func(did []byte, _ *pebble.Iterator) error {
+	err = v.ScanKeys(v.Shard.queue(q), kv.After(afterDID), func(did []byte, _ *pebble.Iterator) error {
 		dids = append(dids, string(did))
-		return stopUnless(len(dids) < n)
+		return StopUnless(len(dids) < n)
 	})
 	return dids, err
 }
 
 // Queues visits each queue that is not empty, at the cost of one seek.
 func (v View) Queues(fn func(Queue)) error {
-	prefix := v.Shard.key(kv.TagWanted)
+	prefix := v.Shard.Key(kv.TagWanted)
 	rd := reading{view: v}
 	it := rd.open(prefix, prefix.End())
 	for ok := it != nil && it.First(); ok; {
@@ -176,10 +176,10 @@ type Timer struct {
 
 // Timers returns up to n timers after one, as far as until.
 func (v View) Timers(from Timer, until actor.Time, n int) (timers []Timer, err error) {
-	prefix := v.Shard.key(kv.TagTimer).Clip()
+	prefix := v.Shard.Key(kv.TagTimer).Clip()
 	err = v.scanBelow(prefix, kv.After([]byte(kv.Key(nil).U64(uint64(from.At)).Str(from.DID))), prefix.U64(uint64(until)+1), func(rest []byte, _ *pebble.Iterator) error {
 		timers = append(timers, Timer{actor.Time(binary.BigEndian.Uint64(rest)), string(rest[8:])})
-		return stopUnless(len(timers) < n)
+		return StopUnless(len(timers) < n)
 	})
 	return timers, err
 }

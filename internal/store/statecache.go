@@ -56,7 +56,7 @@ func (c *StateCache) Get(did string) (s actor.State, ok bool) {
 	for _, g := range [...]*stateGeneration{&c.young, &c.old} {
 		if place, found := g.places[hash]; found {
 			held := codec.Codec{In: g.bytesAt(place)}
-			ok = string(held.ReadBytes()) == did && decodeState(held.ReadBytes(), &s) == nil
+			ok = string(held.ReadBytes()) == did && DecodeState(held.ReadBytes(), &s) == nil
 			break
 		}
 	}

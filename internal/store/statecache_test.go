@@ -64,7 +64,7 @@ func TestFillingTheCacheNeverHidesALaterWrite(t *testing.T) {
 	defer db.Close()
 	const did = "did:web:stored"
 	stored, later := encodeState(&actor.State{ID: 1}), encodeState(&actor.State{ID: 2})
-	require.NoError(t, db.Set(Shard(0).key(kv.TagState).Str(did), stored, pebble.NoSync))
+	require.NoError(t, db.Set(Shard(0).Key(kv.TagState).Str(did), stored, pebble.NoSync))
 	for name, c := range map[string]struct {
 		meanwhile func(*StateCache) (current bool)
 		want      uint32 // 0 for none

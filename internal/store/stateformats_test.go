@@ -29,7 +29,7 @@ func TestAStateOfFormat3KeepsItsPlaceInEveryIndex(t *testing.T) {
 		_, err := fmt.Sscanf(lines.Text(), "%d %d %d %x", &want[0], &want[1], &want[2], &row)
 		require.NoError(t, err)
 		var s, again actor.State
-		require.NoError(t, decodeState(row, &s))
+		require.NoError(t, DecodeState(row, &s))
 		want[2] = int64(tallies[want[2]])
 		have := [3]int64{-1, int64(s.WakeAt()), int64(tallyOf(&s))}
 		if class, wanted := s.Wanted(); wanted {
@@ -39,7 +39,7 @@ func TestAStateOfFormat3KeepsItsPlaceInEveryIndex(t *testing.T) {
 			have[1] = int64(atTakeover)
 		}
 		require.Equal(t, want, have, "%+v", s)
-		require.NoError(t, decodeState(encodeState(&s), &again))
+		require.NoError(t, DecodeState(encodeState(&s), &again))
 		require.Equal(t, s, again)
 		oldBytes, newBytes = oldBytes+len(row), newBytes+len(encodeState(&s))
 
@@ -67,7 +67,7 @@ func TestARowOfFormat2SaysWhetherItIsChosenAndWhetherItsKeyMustBeLookedUp(t *tes
 	} {
 		var s actor.State
 		row, err := hex.DecodeString(c.row)
-		require.NoError(t, errors.Join(err, decodeState(row, &s)))
+		require.NoError(t, errors.Join(err, DecodeState(row, &s)))
 		require.Equal(t, [2]bool{c.tracked, c.distrusted}, [2]bool{s.Tracked, s.Distrusted > s.Answered}, name)
 	}
 }

@@ -121,7 +121,7 @@ func encodeState(s *actor.State) []byte {
 	return c.Out
 }
 
-func decodeState(value []byte, s *actor.State) error {
+func DecodeState(value []byte, s *actor.State) error {
 	rest, current := bytes.CutPrefix(value, []byte(stateMark))
 	c := stateRow{Codec: codec.Codec{In: rest}}
 	if *s = (actor.State{}); current {

@@ -59,13 +59,13 @@ func (c *Copies) valueAt(it *pebble.Iterator, valid bool) (value []byte, ok bool
 func (c *Copies) State(did string) (actor.State, error) {
 	s := NewState()
 	if row, ok := c.stateRow(did); ok {
-		c.rd.err = decodeState(row, &s)
+		c.rd.err = DecodeState(row, &s)
 	}
 	return s, c.rd.err
 }
 
 func (c *Copies) stateRow(did string) (row []byte, ok bool) {
-	prefix := c.rd.view.Shard.key(kv.TagState)
+	prefix := c.rd.view.Shard.Key(kv.TagState)
 	if c.states == nil && !c.bound(&c.states, prefix.Clip(), prefix.End()) {
 		return nil, false
 	}
@@ -95,7 +95,7 @@ func (c *Copies) Records(copyID uint64, lo, hi string) iter.Seq2[Stored, error] 
 
 // eachRow visits a copy's packed records with its rows on top, while fn returns true and nothing fails.
 func (c *Copies) eachRow(copyID uint64, lo, hi string, fn func(kv.Row) bool) {
-	prefix := c.rd.view.Shard.key(kv.TagRow).U64(copyID).Clip()
+	prefix := c.rd.view.Shard.Key(kv.TagRow).U64(copyID).Clip()
 	end := prefix.End()
 	if hi != "" {
 		end = prefix.Str(hi)
@@ -126,7 +126,7 @@ func (c *Copies) eachRow(copyID uint64, lo, hi string, fn func(kv.Row) bool) {
 
 // eachPacked visits the records in a copy's packs while fn returns true. A row is valid during the call.
 func (c *Copies) eachPacked(copyID uint64, lo, hi string, fn func(kv.Row) bool) {
-	prefix := c.rd.view.Shard.key(kv.TagPack).U64(copyID).Clip()
+	prefix := c.rd.view.Shard.Key(kv.TagPack).U64(copyID).Clip()
 	if !c.bound(&c.packs, prefix.Str(lo), prefix.End()) {
 		return
 	}

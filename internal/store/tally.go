@@ -60,10 +60,10 @@ func (w *Writes) tally(host string, t Tally, delta int64) {
 }
 
 func (w *Writes) putTally(of hostTally, delta int64) {
-	if k := w.Shard.key(kv.TagTally).Host(of.host).Tag(byte(of.tally)); of.tally == uncounted {
-		w.set(k, nil) // for Hosts
+	if k := w.Shard.Key(kv.TagTally).Host(of.host).Tag(byte(of.tally)); of.tally == uncounted {
+		w.Set(k, nil) // for Hosts
 	} else if delta != 0 {
-		w.merge(k, binary.AppendVarint(nil, delta))
+		w.Merge(k, binary.AppendVarint(nil, delta))
 	}
 }
 
@@ -86,7 +86,7 @@ func (t *Tallies) Move(old, now *actor.State) {
 
 // Tallies counts the repos of one host.
 func (v View) Tallies(host string) (t Tallies, err error) {
-	err = v.scanValues(v.Shard.key(kv.TagTally).Host(host), nil, func(rest, value []byte) error {
+	err = v.ScanValues(v.Shard.Key(kv.TagTally).Host(host), nil, func(rest, value []byte) error {
 		t[rest[0]] = codec.Varint(value)
 		return nil
 	})

@@ -16,7 +16,7 @@ func (t Tally) Holds(s *actor.State) bool { return tallyOf(s) == t }
 // Troubled counts the repos that are indexed.
 func (t *Tallies) Troubled() int64 { return t[Failing] + t[Behind] + t[Parked] }
 
-func (s Shard) troubled(t Tally) kv.Key { return s.key(kv.TagTroubled).Tag(byte(t)) }
+func (s Shard) troubled(t Tally) kv.Key { return s.Key(kv.TagTroubled).Tag(byte(t)) }
 
 func (w *Writes) moveTroubled(did string, was, is Tally) {
 	if was != is && (was.Troubled() || is.Troubled()) {
@@ -32,9 +32,9 @@ func (w *Writes) IndexTroubled(did string, s *actor.State) {
 
 // Troubled returns up to n DIDs that are indexed under a condition, after a DID.
 func (v View) Troubled(t Tally, afterDID string, n int) (dids []string, err error) {
-	err = v.scan(v.Shard.troubled(t), kv.After(afterDID), func(did []byte, _ *pebble.Iterator) error {
+	err = v.ScanKeys(v.Shard.troubled(t), kv.After(afterDID), func(did []byte, _ *pebble.Iterator) error {
 		dids = append(dids, string(did))
-		return stopUnless(len(dids) < n)
+		return StopUnless(len(dids) < n)
 	})
 	return dids, err
 }

@@ -14,7 +14,7 @@ import (
 // Tests of mixed programs judge by it, so teach it each new version.
 func (s Shard) VersionIn(batch []byte) int {
 	header, _ := s.HeaderIn(batch)
-	needed, packs := header.Format, s.key(kv.TagPack)
+	needed, packs := header.Format, s.Key(kv.TagPack)
 	for r := batchrepr.Read(batch); ; {
 		kind, k, value, more, _ := r.Next()
 		if !more {

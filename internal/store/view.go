@@ -12,8 +12,8 @@ import (
 // Shard is a shard's number, and the source of its keys.
 type Shard uint16
 
-// key returns what starts the shard's keys under a tag.
-func (s Shard) key(tag byte) kv.Key { return kv.AppendPrefix(make(kv.Key, 0, 96), uint16(s), tag) }
+// Key returns what starts the shard's keys under a tag.
+func (s Shard) Key(tag byte) kv.Key { return kv.AppendPrefix(make(kv.Key, 0, 96), uint16(s), tag) }
 
 // View reads one shard. Over a Pebble snapshot it is consistent as a whole;
 // over the database, only for rows that the caller knows nobody is changing.
@@ -22,8 +22,8 @@ type View struct {
 	Reader pebble.Reader
 }
 
-// get is [kv.Get].
-func (v View) get(k []byte, fn func(value []byte) error) (found bool, err error) {
+// Get is [kv.Get].
+func (v View) Get(k []byte, fn func(value []byte) error) (found bool, err error) {
 	return kv.Get(v.Reader, k, fn)
 }
 
@@ -32,9 +32,9 @@ func (v View) copyOf(k []byte) ([]byte, error) { return kv.CopyOf(v.Reader, k) }
 // errStop ends a scan early without an error.
 var errStop = errors.New("stop")
 
-// scan visits the keys that start with prefix, from prefix+from on. fn gets the
+// ScanKeys visits the keys that start with prefix, from prefix+from on. fn gets the
 // rest of each key, and the iterator for the value.
-func (v View) scan(prefix kv.Key, from []byte, fn func(rest []byte, it *pebble.Iterator) error) error {
+func (v View) ScanKeys(prefix kv.Key, from []byte, fn func(rest []byte, it *pebble.Iterator) error) error {
 	return v.scanBelow(prefix, from, prefix.End(), fn)
 }
 
@@ -55,9 +55,9 @@ func (v View) scanBelow(prefix kv.Key, from, end []byte, fn func(rest []byte, it
 	return errors.Join(err, it.Close())
 }
 
-// scanValues is scan for callers that want every value.
-func (v View) scanValues(prefix kv.Key, from []byte, fn func(rest, value []byte) error) error {
-	return v.scan(prefix, from, func(rest []byte, it *pebble.Iterator) error {
+// ScanValues is scan for callers that want every value.
+func (v View) ScanValues(prefix kv.Key, from []byte, fn func(rest, value []byte) error) error {
+	return v.ScanKeys(prefix, from, func(rest []byte, it *pebble.Iterator) error {
 		value, err := it.ValueAndErr()
 		if err != nil {
 			return err
@@ -66,9 +66,9 @@ func (v View) scanValues(prefix kv.Key, from []byte, fn func(rest, value []byte)
 	})
 }
 
-// first returns the rest of the first key that scan would visit, and its value.
-func (v View) first(prefix kv.Key, from []byte) (rest, value []byte, err error) {
-	err = v.scanValues(prefix, from, func(r, b []byte) error {
+// First returns the rest of the first key that scan would visit, and its value.
+func (v View) First(prefix kv.Key, from []byte) (rest, value []byte, err error) {
+	err = v.ScanValues(prefix, from, func(r, b []byte) error {
 		rest, value = bytes.Clone(r), bytes.Clone(b)
 		return errStop
 	})

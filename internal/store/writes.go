@@ -16,41 +16,50 @@ type Writes struct {
 	Shard Shard
 	batch pebble.Batch
 	sums  map[hostTally]int64 // during SumTallies
-	// bundle has app rows that are not in the batch yet.
-	bundle *newBundle
+	// bundle is a row that is still growing, and so is not in the batch yet.
+	bundleKey []byte
+	bundle    *[]byte
 }
 
 // NewWrites returns an empty set.
 func (s Shard) NewWrites() *Writes { return &Writes{Shard: s} }
 
+// The raw writes are for the store's own packages, which alone know the keys.
 // A Pebble batch without a database fails only on misuse, hence must.
 
-func (w *Writes) set(k, value []byte)   { must(w.batch.Set(k, value, nil)) }
-func (w *Writes) merge(k, value []byte) { must(w.batch.Merge(k, value, nil)) }
-func (w *Writes) delete(k []byte)       { must(w.batch.Delete(k, nil)) }
-func (w *Writes) deleteRange(from, to []byte) {
+func (w *Writes) Set(k, value []byte)   { must(w.batch.Set(k, value, nil)) }
+func (w *Writes) Merge(k, value []byte) { must(w.batch.Merge(k, value, nil)) }
+func (w *Writes) Delete(k []byte)       { must(w.batch.Delete(k, nil)) }
+func (w *Writes) DeleteRange(from, to []byte) {
 	must(w.batch.DeleteRange(from, to, nil))
 }
 
-// write repeats one that was read from a batch.
-func (w *Writes) write(kind pebble.InternalKeyKind, k, value []byte) {
+// Repeat repeats one that was read from a batch.
+func (w *Writes) Repeat(kind pebble.InternalKeyKind, k, value []byte) {
 	switch kind {
 	case pebble.InternalKeyKindSet:
-		w.set(k, value)
+		w.Set(k, value)
 	case pebble.InternalKeyKindMerge:
-		w.merge(k, value)
+		w.Merge(k, value)
 	case pebble.InternalKeyKindDelete:
-		w.delete(k)
+		w.Delete(k)
 	case pebble.InternalKeyKindRangeDelete:
-		w.deleteRange(k, value)
+		w.DeleteRange(k, value)
 	default:
 		must(fmt.Errorf("a write of kind %v", kind))
 	}
 }
 
-func (w *Writes) closeBundle() {
+// OpenBundle begins a row whose value may grow until CloseBundle.
+func (w *Writes) OpenBundle(k []byte, value *[]byte) { w.bundleKey, w.bundle = k, value }
+
+// HasBundle reports whether one is open.
+func (w *Writes) HasBundle() bool { return w.bundle != nil }
+
+// CloseBundle writes that row, if there is one. So does whatever hands the writes on.
+func (w *Writes) CloseBundle() {
 	if w.bundle != nil {
-		w.set(w.bundle.key, w.bundle.out)
+		w.Set(w.bundleKey, *w.bundle)
 		w.bundle = nil
 	}
 }
@@ -63,7 +72,7 @@ func must(err error) {
 
 // Add appends other's writes.
 func (w *Writes) Add(other *Writes) {
-	other.closeBundle()
+	other.CloseBundle()
 	must(w.batch.Apply(&other.batch, nil))
 }
 
@@ -89,7 +98,7 @@ func (w *Writes) In(buf []byte) *Writes {
 // Len is the size in bytes.
 func (w *Writes) Len() int {
 	if w.bundle != nil {
-		return w.batch.Len() + len(w.bundle.out)
+		return w.batch.Len() + len(*w.bundle)
 	}
 	return w.batch.Len()
 }
@@ -104,8 +113,24 @@ func (w *Writes) Rows() int {
 
 // Repr returns the Pebble batch. w must not change afterwards.
 func (w *Writes) Repr() []byte {
-	w.closeBundle()
+	w.CloseBundle()
 	return w.batch.Repr()
+}
+
+// Reset empties a set that has no open bundle, and keeps its buffer.
+func (w *Writes) Reset() { w.batch.Reset() }
+
+// CommitLocally applies the writes to one replica alone, unsynced.
+func (w *Writes) CommitLocally(db *pebble.DB) error {
+	if w.Rows() == 0 {
+		return nil
+	}
+	b := db.NewBatch()
+	defer b.Close()
+	if err := b.Apply(&w.batch, nil); err != nil {
+		return err
+	}
+	return b.Commit(pebble.NoSync)
 }
 
 // rangeDeleteRows is the size from which a prefix is removed by one range
@@ -116,7 +141,7 @@ const rangeDeleteRows = 512
 // deletePrefix removes the keys that v shows under prefix.
 func (w *Writes) deletePrefix(v View, prefix kv.Key) error {
 	var keys [][]byte
-	err := v.scan(prefix, nil, func(_ []byte, it *pebble.Iterator) error {
+	err := v.ScanKeys(prefix, nil, func(_ []byte, it *pebble.Iterator) error {
 		if keys = append(keys, bytes.Clone(it.Key())); len(keys) == rangeDeleteRows {
 			return errStop
 		}
@@ -126,11 +151,11 @@ func (w *Writes) deletePrefix(v View, prefix kv.Key) error {
 		return err
 	}
 	if len(keys) == rangeDeleteRows {
-		w.deleteRange(prefix, prefix.End())
+		w.DeleteRange(prefix, prefix.End())
 		return nil
 	}
 	for _, k := range keys {
-		w.delete(k)
+		w.Delete(k)
 	}
 	return nil
 }

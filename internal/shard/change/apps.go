@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // RunApps gives the change to each app that wants says is to have it. base is
@@ -24,7 +25,7 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 	}
 	ahead := &draftAhead{Prepared: p, base: base, pending: pending}
 	defer ahead.closeRows()
-	draft := store.NewDraft(s.View.Shard, base.ID, ahead)
+	draft := layers.NewDraft(s.View.Shard, base.ID, ahead)
 	defer draft.Close()
 	var failure error // of the engine's own, while an app was running
 	change.Time, change.Ops = s.Date(), p.iterate(ops, &failure)
@@ -38,7 +39,7 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 		}
 		out := apps.Output{To: a}
 		out.Items.Repo, out.Items.Withdrawal = base.ID, change.Kind == app.Withdraw
-		batch := app.NewBatch(draft, store.Space{App: a.ID(), Repo: base.ID}, func(item []byte) {
+		batch := app.NewBatch(draft, layers.Space{App: a.ID(), Repo: base.ID}, func(item []byte) {
 			if failure == nil {
 				failure = p.appendItem(&out, item)
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // usualBytes holds the writes of most commits.
@@ -55,7 +56,7 @@ type Prepared struct {
 	logs    []apps.Output
 	repo    uint32 // whose rows these are
 	rows    []atp.Op
-	stages  []store.Layer
+	stages  []layers.Layer
 	release []func() // once it is applied or abandoned
 	// unsure names the repo if the ops come from what could be read of its damaged copy, and misled the apps that got them.
 	unsure string

@@ -3,6 +3,7 @@ package change
 import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // draftAhead lets a change's draft write stages ahead, and read what came before.
@@ -10,8 +11,8 @@ type draftAhead struct {
 	*Prepared
 	base    *actor.State
 	pending *store.Pending
-	shown   int            // so many of its stages are in the store
-	rows    *store.AppRows // once a read has opened them
+	shown   int             // so many of its stages are in the store
+	rows    *layers.AppRows // once a read has opened them
 }
 
 func (d *draftAhead) Writes() (*store.Writes, error) {
@@ -19,7 +20,7 @@ func (d *draftAhead) Writes() (*store.Writes, error) {
 	return d.Prepared.Writes, err
 }
 
-func (d *draftAhead) Earlier(k []byte, stages []store.Layer) (_ []byte, err error) {
+func (d *draftAhead) Earlier(k []byte, stages []layers.Layer) (_ []byte, err error) {
 	if d.base.Rev == 0 && len(stages) == 0 {
 		return nil, nil // No app has seen the repo.
 	}
@@ -37,7 +38,7 @@ func (d *draftAhead) Earlier(k []byte, stages []store.Layer) (_ []byte, err erro
 		d.closeRows()
 	}
 	if d.rows == nil {
-		if d.rows, err = d.shard.View.OpenAppRows(); err != nil {
+		if d.rows, err = layers.OpenAppRows(d.shard.View); err != nil {
 			return nil, err
 		}
 		stack.Learn(d.rows)

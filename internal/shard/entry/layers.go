@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // Restack takes over the shard's layers of app rows. No change may come before.
@@ -15,7 +16,7 @@ func (l *Log) Restack(db *pebble.DB) error {
 		return err
 	}
 	w := l.Shard.NewWrites()
-	stack, err := store.Restack(db, w, actor.At(time.Now()))
+	stack, err := layers.Restack(db, w, actor.At(time.Now()))
 	l.Locked(func(*store.Header) { l.stack = stack })
 	if err != nil || w.Rows() == 0 {
 		return err
@@ -25,7 +26,7 @@ func (l *Log) Restack(db *pebble.DB) error {
 }
 
 // Stack is for reading. It is written through an [Entry].
-func (l *Log) Stack() *store.Stack { return l.stack }
+func (l *Log) Stack() *layers.Stack { return l.stack }
 
 // CloseStaleLayer keeps a quiet shard's deletions from waiting in the open layer for good.
 func (l *Log) CloseStaleLayer() {

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 const (
@@ -58,7 +59,7 @@ func (t *Ticket) Done() bool {
 type Entry struct {
 	*store.Writes
 	Header *store.Header
-	Stack  *store.Stack
+	Stack  *layers.Stack
 
 	ticket     *Ticket
 	states     []*stateChange
@@ -108,7 +109,7 @@ type Log struct {
 
 	mu       sync.Mutex
 	header   store.Header
-	stack    *store.Stack
+	stack    *layers.Stack
 	open     *Entry
 	inFlight []*Ticket // closed but not applied, oldest first
 	dirty    bool      // the header has changed since the last entry

@@ -1,0 +1,215 @@
+package layers
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+)
+
+// layerCursor reads a span of one layer. It holds no iterator: it copies a little at a time, and seeks again
+// for more, so that many cursors can share one.
+type layerCursor struct {
+	layer Layer
+	span  kv.Span // what is left to fetch
+	ahead int     // bytes to fetch next time
+	begun bool
+	ended bool // there is nothing left to fetch
+
+	rows   []kv.Row
+	older  []kv.Row // the rows before those
+	at     int      // the current one of rows
+	blocks [][]byte // fetched, and not decoded yet
+	wanted kv.Span
+
+	spareBlocks [][]byte
+
+	// Each has two that take turns, so that a row stays valid for one step more.
+	fetched, keys, encoded [2][]byte
+}
+
+const leastAhead, mostAhead = 256, 256 << 10
+
+// spareCursors keeps cursors for the sake of their buffers. Allocating those was a fifth of a short scan.
+var spareCursors = sync.Pool{New: func() any { return new([]layerCursor) }}
+
+// newCursors returns one for each layer. They and their rows are valid until r is closed.
+func (r *AppRows) newCursors(layers []Layer) []layerCursor {
+	spare := spareCursors.Get().(*[]layerCursor)
+	*spare, r.cursors = slices.Grow((*spare)[:0], len(layers))[:len(layers)], append(r.cursors, spare)
+	for i, l := range layers {
+		(*spare)[i].reset(l)
+	}
+	return *spare
+}
+
+// reset keeps only the buffers.
+func (c *layerCursor) reset(l Layer) {
+	*c = layerCursor{layer: l, rows: c.rows[:0], older: c.older[:0], fetched: c.fetched, keys: c.keys, spareBlocks: c.spareBlocks}
+}
+
+// turn empties the older of two buffers, and puts it first.
+func turn(buffers *[2][]byte) *[]byte {
+	buffers[0], buffers[1] = buffers[1][:0], buffers[0]
+	return &buffers[0]
+}
+
+// keep appends b to buffer, and returns the copy.
+func keep(buffer *[]byte, b []byte) []byte {
+	*buffer = append(*buffer, b...)
+	return slices.Clip((*buffer)[len(*buffer)-len(b):])
+}
+
+// next reports false at the end, and after a failure, which it leaves in r.
+func (c *layerCursor) next(r *AppRows) bool {
+	for c.at++; c.at >= len(c.rows); c.at = 0 {
+		if len(c.rows) > 0 {
+			c.rows, c.older = c.older[:0], c.rows
+		}
+		switch {
+		case r.err != nil || c.ended && len(c.blocks) == 0:
+			return false
+		case !c.layer.inBlocks():
+			c.fetchRows(r)
+		case len(c.blocks) == 0:
+			c.fetchBlocks(r)
+		default:
+			c.decode(r)
+		}
+	}
+	return true
+}
+
+// skipTo returns the row of a key in s, or nil. Each key must come later in s's direction than the one before.
+// It never moves past the rows in hand: seeking afresh costs no more than reading on.
+func (c *layerCursor) skipTo(r *AppRows, k []byte, s kv.Span) *kv.Row {
+	for range 2 {
+		for ; c.at < len(c.rows); c.at++ {
+			if order := bytes.Compare(c.rows[c.at].Key, k); order == 0 {
+				return &c.rows[c.at]
+			} else if order > 0 != s.Reverse {
+				return nil
+			}
+		}
+		if c.ended && len(c.blocks) == 0 {
+			break
+		} else if s.Reverse {
+			s.Hi = kv.After(k)
+		} else {
+			s.Lo = bytes.Clone(k)
+		}
+		c.start(r, s, leastAhead)
+	}
+	return nil
+}
+
+// start moves to the first row of a span. In reverse, that needs an upper limit.
+func (c *layerCursor) start(r *AppRows, s kv.Span, ahead int) bool {
+	c.reset(c.layer)
+	c.span, c.wanted, c.ahead = s, s, ahead
+	return c.next(r)
+}
+
+// fetch passes copies of keys, without so many bytes of prefix, and of their values to fn, which reports
+// whether there may be more. ok says whether the iterator is at a first one.
+func (c *layerCursor) fetch(r *AppRows, prefix int, ok bool, fn func(rest, value []byte) bool) {
+	buffer, it := turn(&c.fetched), r.it
+	var rest []byte
+	for ok {
+		rest = keep(buffer, it.Key()[prefix:])
+		if ok = fn(rest, keep(buffer, r.value())); !ok || len(*buffer) >= c.ahead {
+			break
+		} else if c.span.Reverse {
+			ok = it.Prev()
+		} else {
+			ok = it.Next()
+		}
+	}
+	r.fail(it.Error())
+	if c.ended, c.ahead = !ok, min(4*c.ahead, mostAhead); c.span.Reverse {
+		c.span.Hi = bytes.Clone(rest)
+	} else {
+		c.span.Lo = kv.After(rest)
+	}
+}
+
+func (c *layerCursor) fetchRows(r *AppRows) {
+	if bundles, ok := r.bundlesOf(c.layer.layerID); ok {
+		c.fetchBundled(r, bundles)
+		return
+	}
+	prefix := c.layer.prefix(nil, r.view.Shard).Clip()
+	hi := prefix.End()
+	if c.span.Hi != nil {
+		hi = append(prefix, c.span.Hi...)
+	}
+	it := r.between(append(prefix, c.span.Lo...), hi)
+	c.fetch(r, len(prefix), c.span.Reverse && it.Last() || !c.span.Reverse && it.First(), func(k, value []byte) bool {
+		if r.met != nil && appKind(k) != kindCounter {
+			r.met.Add(repoOf(k))
+		}
+		c.rows = append(c.rows, c.layer.storedRow(k, value))
+		return true
+	})
+}
+
+// fetchBlocks relies on a page's label, which is its last key.
+func (c *layerCursor) fetchBlocks(r *AppRows) {
+	prefix := c.layer.prefix(nil, r.view.Shard).Tag(partBlock).Clip()
+	it := r.between(append(prefix, c.span.Lo...), prefix.End())
+	var ok bool
+	switch {
+	case !c.span.Reverse:
+		ok = it.First()
+	case !c.begun:
+		ok = it.SeekGE(append(prefix, c.span.Hi...)) || it.Error() == nil && it.Last()
+	default:
+		ok = it.SeekLT(append(prefix, c.span.Hi...))
+	}
+	c.begun, c.blocks = true, c.spareBlocks[:0]
+	c.fetch(r, len(prefix), ok, func(label, page []byte) bool {
+		passedLo := c.addBlocks(&r.page, page)
+		if c.span.Reverse {
+			return !passedLo
+		}
+		return c.span.Hi == nil || bytes.Compare(label, c.span.Hi) < 0
+	})
+	c.spareBlocks = c.blocks
+}
+
+// addBlocks takes those of a page that may have wanted rows, and reports whether others come before them.
+func (c *layerCursor) addBlocks(r *pageReader, page []byte) (passedLo bool) {
+	r.reset(page)
+	from, passedLo := len(c.blocks), c.wanted.Lo != nil && r.skipBlocksBefore(c.wanted.Lo)
+	for more := true; more; more = (c.wanted.Hi == nil || bytes.Compare(r.nextBlockKey(), c.wanted.Hi) < 0) && r.nextBlock() {
+		c.blocks = append(c.blocks, r.block)
+	}
+	if c.span.Reverse {
+		slices.Reverse(c.blocks[from:])
+	}
+	return passedLo
+}
+
+func (c *layerCursor) decode(r *AppRows) {
+	block, keys, lo, hi := &r.page.blockReader, turn(&c.keys), c.wanted.Lo, c.wanted.Hi
+	// Growing these by steps would be most of a short scan's work.
+	c.rows, *keys = slices.Grow(c.rows, 32), slices.Grow(*keys, 32*32)
+	for block.reset(c.blocks[0]); block.next(); {
+		if lo != nil {
+			if bytes.Compare(block.Key, lo) < 0 {
+				c.ended = c.ended || c.span.Reverse
+				continue
+			}
+			lo = nil
+		}
+		if hi != nil && bytes.Compare(block.Key, hi) >= 0 {
+			break
+		}
+		c.rows = append(c.rows, kv.Row{Key: keep(keys, block.Key), Value: block.Value, Deleted: block.Deleted})
+	}
+	r.fail(block.err())
+	if c.blocks = c.blocks[1:]; c.span.Reverse {
+		slices.Reverse(c.rows)
+	}
+}

@@ -1,0 +1,209 @@
+package layers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+)
+
+// A merge is due when it makes a layer mergeGrowth times as large as its largest input, so each row is written
+// again once for each such factor of growth, and a shard has about two layers of each such size. Layers that
+// have filters cost reads little, so they wait for a wider merge:
+//
+//   - Those under smallBytes are gathered once they are gatherLayers, or come to gatherBytes.
+//   - The others wait until they are mergeLayers, or come to mergeBytes.
+//
+// Most stages are small, but most rows come in large ones. A gathering passes over those, and so spares them a merge.
+const (
+	mergeGrowth  = 4.5
+	smallBytes   = 512 << 10
+	gatherLayers = 20
+	gatherBytes  = 8 << 20
+	mergeLayers  = 40
+	mergeBytes   = 60 << 20
+	// A spare merge needs to grow its largest input only this much.
+	spareGrowth = 1.15
+	// mostInputs bounds the memory of one merge.
+	mostInputs = 96
+	// With crowdedLayers in a shard any merge is due, and with strainedLayers backfill must wait.
+	crowdedLayers  = 76
+	strainedLayers = 132
+	// It also waits at so many layers of over quickBytes, each of which every count must read.
+	strainedLargeLayers = 24
+)
+
+// RewriteAfter is how long a deleted app row may stay in a layer before all the shard's layers are merged.
+const RewriteAfter = 7 * 24 * time.Hour
+
+// urgency is why layers should be merged.
+type urgency int
+
+const (
+	due     urgency = iota // to bound what reads cost, with few writes
+	rewrite                // to take deleted rows off the disk, or rows out of format 1
+	spare                  // to make reads cheaper still, with the writes that can be spared
+)
+
+// leastMergeBytes is what a merge is taken to cost beside its bytes.
+const leastMergeBytes = 512 << 10
+
+// plan is adjacent layers to merge.
+type plan struct {
+	inputs []Layer
+	bytes  int64
+	passed map[layerID]bool // any of these among the inputs are left as they are
+}
+
+func planOf(inputs []Layer) plan {
+	p := plan{inputs: inputs}
+	for _, l := range inputs {
+		p.bytes += l.bytes
+	}
+	return p
+}
+
+// worth is how many layers it saves for each byte.
+func (p plan) worth() float64 { return float64(len(p.inputs)-1) / float64(p.bytes+leastMergeBytes) }
+
+// planner chooses among one shard's layers.
+type planner struct {
+	layers   []Layer
+	busy     map[layerID]bool
+	apps     uint64           // appBit of each app that exists
+	hidden   map[layerID]bool // while pressed: layers with a dropped app's rows, which their bits may not show
+	passable map[layerID]bool // see passableStages
+	now      actor.Time
+	shards   int
+	cuts     cuts
+	pressed  bool // an erasure waits for the purges
+}
+
+// choose returns a plan of at most room bytes, or one without inputs.
+func (p *planner) choose(u urgency, room int64) plan {
+	if u == rewrite {
+		whole := planOf(p.toRewrite())
+		if whole.bytes > room || slices.ContainsFunc(whole.inputs, func(l Layer) bool { return p.busy[l.layerID] }) {
+			return plan{}
+		}
+		return whole
+	}
+	if p.pressed && len(p.toRewrite()) > 0 && !p.busy[p.layers[0].layerID] {
+		return plan{} // The rewrite cannot begin while any of its layers is in another merge.
+	}
+	var widest, cheapest plan
+	idle := 0
+	for rest := p.layers; len(rest) > 0; rest = rest[1:] {
+		if idle == 0 {
+			idle = p.idle(rest)
+		}
+		if found := p.gathering(rest[:min(idle, mostInputs)], room); len(found.inputs) > len(widest.inputs) {
+			widest = found
+		}
+		var this plan
+		var largest, large int64
+		for i, l := range rest[:min(idle, mostInputs)] {
+			if this = (plan{inputs: rest[:i+1], bytes: this.bytes + l.bytes}); this.bytes > room {
+				break
+			}
+			if largest = max(largest, l.bytes); !l.small() {
+				large++
+			}
+			growth := float64(this.bytes) / float64(largest)
+			if growth >= mergeGrowth && (large >= mergeLayers || this.bytes >= mergeBytes) && i >= len(widest.inputs) {
+				widest = this
+			}
+			if i > 0 && (growth >= spareGrowth || this.bytes <= leastMergeBytes) && this.worth() > cheapest.worth() {
+				cheapest = this
+			}
+		}
+		idle = max(idle-1, 0)
+	}
+	if u == spare || widest.inputs == nil && len(p.layers)-len(p.busy) >= crowdedLayers {
+		return cheapest
+	}
+	return widest
+}
+
+func (l *Layer) small() bool { return l.bytes < smallBytes || l.tag == kv.TagOpened }
+
+// gathering returns the widest merge of small layers that is due, and begins with the first of these.
+func (p *planner) gathering(layers []Layer, room int64) (widest plan) {
+	var count, bytes, largest int64
+	for i, l := range layers {
+		if i > 0 && p.passable[l.layerID] {
+			continue
+		} else if count, bytes, largest = count+1, bytes+l.bytes, max(largest, l.bytes); !l.small() || bytes > room {
+			break
+		}
+		if float64(bytes) >= mergeGrowth*float64(largest) && (count >= gatherLayers || bytes >= gatherBytes) {
+			widest = plan{layers[:i+1], bytes, p.passable}
+		}
+	}
+	return widest
+}
+
+// passableStages returns the large stages that may go below the small layers before them. Order matters only among one repo's rows.
+func (r *AppRows) passableStages() map[layerID]bool {
+	passable := map[layerID]bool{}
+	var small []*Layer // since the last layer that no gathering can pass
+	for i := range r.list.closed {
+		switch l := &r.list.closed[i]; {
+		case l.small():
+			small = append(small, l)
+		case l.repo != 0 && !slices.ContainsFunc(small, func(before *Layer) bool { return r.mayHold(before, l.repo) }):
+			passable[l.layerID] = true
+		default:
+			small = nil
+		}
+	}
+	return passable
+}
+
+func (p *planner) strained() bool {
+	large := 0
+	for _, l := range p.layers {
+		if l.bytes > quickBytes {
+			large++
+		}
+	}
+	return len(p.layers) >= strainedLayers || large >= strainedLargeLayers
+}
+
+// idle counts the first layers that may be merged. Format 1's are rewritten by themselves.
+func (p *planner) idle(layers []Layer) int {
+	layers = layers[:p.upToCut(layers)]
+	if i := slices.IndexFunc(layers, func(l Layer) bool { return p.busy[l.layerID] || l.tag == kv.TagApp }); i >= 0 {
+		return i
+	}
+	return len(layers)
+}
+
+// upToCut counts the layers before the first cut among them.
+func (p *planner) upToCut(layers []Layer) int {
+	if i := slices.IndexFunc(layers, func(l Layer) bool { return l.last != 0 && slices.Contains(p.cuts[:], l.last) }); i >= 0 {
+		return i + 1
+	}
+	return len(layers)
+}
+
+// hasDropped reports whether a layer is known to have rows of a dropped app.
+func (p *planner) hasDropped(l Layer) bool { return l.apps&^p.apps != 0 || p.hidden[l.layerID] }
+
+func (p *planner) toRewrite() []Layer {
+	// Below the cuts, a purge waits no longer than it takes to earn the rewrite as a spare merge.
+	earned := time.Duration(planOf(p.layers).bytes*int64(p.shards)/spareRate) * time.Second
+	uncut := p.upToCut(p.layers)
+	for i, l := range p.layers {
+		switch {
+		case l.tag == kv.TagApp || p.hasDropped(l):
+			return p.layers[i : i+1]
+		// A merged layer at the bottom holds no deletions.
+		case (i > 0 || l.tag != kv.TagMerged) && l.since.Add(RewriteAfter) <= p.now,
+			l.apps&purgeBit != 0 && (p.pressed || i < uncut && l.since.Add(earned) <= p.now):
+			return p.layers[:min(mostInputs, i+p.upToCut(p.layers[i:]))]
+		}
+	}
+	return nil
+}

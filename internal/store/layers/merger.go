@@ -1,0 +1,328 @@
+package layers
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+const (
+	planEvery    = 500 * time.Millisecond
+	reclaimEvery = 20 * time.Second
+	// retryMergeAfter spaces the attempts in a shard after a failure.
+	retryMergeAfter = 10 * time.Second
+	// Merges of up to quickBytes have workers of their own, so that they never wait behind those that take minutes.
+	quickBytes = 64 << 20
+	// Spare merges may write spareRate a second, and save up spareBytes.
+	spareRate  = 4 << 20
+	spareBytes = 256 << 20
+)
+
+// Guard runs fn, by itself, unless the replica's data has been replaced since the Guard was made.
+type Guard func(fn func() error) error
+
+// Merger merges the layers of a node's replicas.
+type Merger struct {
+	DB *pebble.DB
+	// Dir is for unfinished tables, on the store's FS. It must be empty or absent.
+	FS  vfs.FS
+	Dir string
+	// Hold fails while the node has no whole replica of the shard.
+	Hold func(store.Shard) (Guard, error)
+	// Overloaded reports whether live work is late. Merges then wait, unless backfill waits for them.
+	Overloaded func() bool
+	// Step, if set, waits until a merge may use its core for another millisecond.
+	Step func(context.Context) error
+	// Date, if set, lets merges drop what expiring counters no longer count. It is zero while it is in doubt.
+	Date func() time.Time
+	// OnFailure is told of a merge that failed. It is tried again.
+	OnFailure func(store.Shard, error)
+	// SpareRate, if set, replaces spareRate, for a model that cannot wait hours. Below zero there are no spare merges.
+	SpareRate atomic.Int64
+
+	status   atomic.Pointer[Status]
+	pressed  sync.Map // Shard -> *atomic.Int32; see DropPurged
+	failures atomic.Int64
+	merged   atomic.Bool // since the last reclaiming
+	loan     pebbledb.Loan
+	oldRows  oldRows // belongs to the one worker that rewrites
+
+	// The rest belongs to Run.
+	shards  []*candidate
+	lastID  uint64
+	running map[*merge]*workerPool
+	retryAt map[store.Shard]time.Time
+	credit  int64 // for spare merges
+}
+
+// Status describes the layers of app rows on a node.
+type Status struct {
+	// Layers counts them all, and Most those of the shard that has the most.
+	Layers int `json:"count"`
+	Most   int `json:"most_in_a_shard"`
+	// Behind is set while backfill must wait for merges.
+	Behind bool `json:"behind,omitempty"`
+	// Merges counts those that are under way.
+	Merges int `json:"merges"`
+	// Format1 counts the shards whose app rows have yet to be rewritten from format 1.
+	Format1 int `json:"shards_in_format_1"`
+}
+
+// Status is as of a moment ago.
+func (m *Merger) Status() Status { return *cmp.Or(m.status.Load(), &Status{}) }
+
+// Behind reports whether backfill must wait for merges.
+func (m *Merger) Behind() bool { return m.Status().Behind }
+
+// workerPool is workers for one kind of merge.
+type workerPool struct {
+	urgency urgency
+	largest int64
+	free    int
+}
+
+type mergeResult struct {
+	*merge
+	err error
+}
+
+// Run merges until ctx ends.
+func (m *Merger) Run(ctx context.Context, shards int) {
+	m.shards = make([]*candidate, shards)
+	_ = m.FS.MkdirAll(m.Dir, 0o700) // Merges will report what is wrong with it.
+	m.running, m.retryAt, m.credit = map[*merge]*workerPool{}, map[store.Shard]time.Time{}, spareBytes/8
+	cores := runtime.GOMAXPROCS(0)
+	workerPools := []*workerPool{
+		{due, quickBytes, max(1, cores*3/8)}, {due, math.MaxInt64, max(2, cores*3/8)},
+		{rewrite, math.MaxInt64, 1}, {spare, math.MaxInt64, 1},
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { m.reclaim(ctx) })
+	results, tick := make(chan mergeResult), time.NewTicker(planEvery)
+	defer tick.Stop()
+	m.surveyAll()
+	for {
+		m.plan(workerPools, func(job *merge, guard Guard) {
+			workers.Go(func() {
+				select {
+				case results <- mergeResult{job, job.run(ctx, guard)}:
+				case <-ctx.Done():
+				}
+			})
+		})
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+			m.credit = min(m.credit+cmp.Or(m.SpareRate.Load(), spareRate)/int64(time.Second/planEvery), spareBytes)
+			m.surveyAll()
+		case r := <-results:
+			m.running[r.merge].free++
+			delete(m.running, r.merge)
+			m.merged.Store(true)
+			if r.err != nil && ctx.Err() == nil {
+				m.failed(r.shard, r.err)
+			}
+			m.shards[r.shard] = m.survey(r.shard)
+		}
+	}
+}
+
+// reclaim frees the blob files of the stages that have been merged. Their deletions are so few bytes that Pebble would
+// leave them above their rows. Compacting their span copies only keys. That of merged layers would copy them all.
+func (m *Merger) reclaim(ctx context.Context) {
+	for syncx.Sleep(ctx, reclaimEvery) {
+		if m.merged.Swap(false) {
+			_ = m.DB.Compact(ctx, []byte{kv.StageSpan >> 8}, []byte{kv.MergedSpan >> 8}, false) // Pebble reports its failures itself.
+		}
+	}
+}
+
+func (m *Merger) failed(s store.Shard, err error) {
+	m.retryAt[s] = time.Now().Add(retryMergeAfter)
+	m.failures.Add(1)
+	m.OnFailure(s, err)
+}
+
+// candidate is a shard that may be merged.
+type candidate struct {
+	planner
+	shard   store.Shard
+	guard   Guard
+	format1 bool // it has app rows of that format
+}
+
+func (m *Merger) surveyAll() {
+	for s := range m.shards {
+		m.shards[s] = m.survey(store.Shard(s))
+	}
+}
+
+// survey finds no layers in a shard that cannot be merged.
+func (m *Merger) survey(s store.Shard) *candidate {
+	c := &candidate{planner: planner{busy: m.busyIn(s), now: actor.At(time.Now()), shards: len(m.shards), pressed: m.isPressed(s)}, shard: s}
+	var err error
+	if c.guard, err = m.Hold(s); err != nil {
+		return c
+	}
+	if err := c.read(store.View{Shard: s, Reader: m.DB}); err != nil {
+		if c.layers = nil; time.Now().After(m.retryAt[s]) {
+			m.failed(s, c.guard(func() error { return err }))
+		}
+	}
+	return c
+}
+
+func (c *candidate) read(v store.View) error {
+	r, err := OpenAppRows(v)
+	if c.format1 = errors.Is(err, store.ErrUpgrading); c.format1 {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	c.layers, c.cuts = r.list.closed, r.list.cuts
+	if r.list.open == 0 {
+		c.format1 = r.bounded(v.Shard.Key(kv.TagApp)).First()
+	} else {
+		c.format1 = len(c.layers) > 0 && c.layers[0].tag == kv.TagApp
+	}
+	if len(c.layers) == 0 {
+		return r.Close()
+	}
+	c.passable = r.passableStages()
+	apps, err := v.Apps() // An app in a layer was added before, so it is here unless it has been dropped.
+	c.apps = purgeBit
+	for _, a := range apps {
+		c.apps |= appBit(a.ID)
+	}
+	if r.fail(err); r.err == nil && c.pressed {
+		c.hidden = r.layersWithDropped(apps)
+	}
+	return r.Close()
+}
+
+func (m *Merger) busyIn(s store.Shard) map[layerID]bool {
+	busy := map[layerID]bool{}
+	for job := range m.running {
+		for i := 0; job.shard == s && i < len(job.replaced); i++ {
+			busy[job.replaced[i].layerID] = true
+		}
+	}
+	return busy
+}
+
+// plan starts a merge for each free worker that has one to make, first in the shards with the most layers.
+func (m *Merger) plan(workerPools []*workerPool, start func(*merge, Guard)) {
+	status := Status{}
+	candidates := slices.DeleteFunc(slices.Clone(m.shards), func(c *candidate) bool {
+		status.Layers, status.Most = status.Layers+len(c.layers), max(status.Most, len(c.layers))
+		status.Behind = status.Behind || c.strained()
+		if c.format1 {
+			status.Format1++
+		}
+		return len(c.layers) == 0 || time.Now().Before(m.retryAt[c.shard])
+	})
+	slices.SortStableFunc(candidates, func(a, b *candidate) int { return len(b.layers) - len(a.layers) })
+	room := m.room()
+	for _, workerPool := range workerPools {
+		for workerPool.free > 0 && (workerPool.urgency != spare || m.credit > 0 && m.SpareRate.Load() >= 0) {
+			c, p := choose(candidates, workerPool.urgency, min(room, workerPool.largest))
+			if c == nil {
+				break
+			}
+			job := m.newMerge(c, p)
+			if m.running[job] = workerPool; workerPool.urgency == spare {
+				m.credit -= p.bytes + leastMergeBytes
+			}
+			workerPool.free--
+			room -= p.bytes
+			start(job, c.guard)
+		}
+	}
+	// The inputs stay until a flush and the next reclaiming.
+	m.loan.Note(uint64(m.runningBytes()), 2*reclaimEvery)
+	status.Merges = len(m.running)
+	m.status.Store(&status)
+}
+
+// mostRoom returns how much may be merged at once: half the free space.
+func (m *Merger) mostRoom() int64 {
+	usage, err := m.FS.GetDiskUsage(m.Dir)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(usage.AvailBytes / 2)
+}
+
+// room returns what the running merges leave of that.
+func (m *Merger) room() int64 { return m.mostRoom() - m.runningBytes() }
+
+func (m *Merger) runningBytes() (bytes int64) {
+	for job := range m.running {
+		bytes += planOf(job.inputs).bytes
+	}
+	return bytes
+}
+
+// Borrowed is the most of the disk that merges will soon give back.
+func (m *Merger) Borrowed() uint64 { return m.loan.Bytes() }
+
+// choose returns the first candidate's plan, or for spare merges the best of all.
+func choose(candidates []*candidate, u urgency, room int64) (chosen *candidate, best plan) {
+	for _, c := range candidates {
+		if p := c.choose(u, room); p.inputs != nil && (chosen == nil || p.worth() > best.worth()) {
+			if chosen, best = c, p; u != spare {
+				break
+			}
+		}
+	}
+	return chosen, best
+}
+
+func (m *Merger) newMerge(c *candidate, p plan) *merge {
+	for _, l := range c.layers {
+		if l.tag == kv.TagMerged {
+			m.lastID = max(m.lastID, l.id)
+		}
+	}
+	m.lastID++
+	job := &merge{Merger: m, shard: c.shard, replaced: p.inputs}
+	job.output = Layer{layerID: layerID{kv.TagMerged, m.lastID}, since: p.inputs[0].since, last: p.inputs[len(p.inputs)-1].last}
+	for _, l := range p.inputs {
+		if c.busy[l.layerID] = true; p.passed[l.layerID] {
+			l.last = 0
+			job.passed = append(job.passed, l)
+		} else {
+			job.inputs, job.output.since = append(job.inputs, l), min(job.output.since, l.since)
+		}
+	}
+	job.bottom = p.inputs[0].is(c.layers[0]) && job.passed == nil
+	return job
+}
+
+// pause lets live work have the core, which Go would take away only after ten milliseconds.
+func (m *Merger) pause(ctx context.Context) error {
+	runtime.Gosched()
+	if m.Step != nil && !m.Behind() {
+		_ = m.Step(ctx) // It fails only with ctx.
+	}
+	for m.Overloaded() && !m.Behind() && syncx.Sleep(ctx, planEvery) {
+	}
+	return ctx.Err()
+}

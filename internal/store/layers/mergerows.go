@@ -1,0 +1,205 @@
+package layers
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+)
+
+// mergeRows reads whole layers as one, for a merge: the newest row of each key, and the sum of each counter.
+//
+// The inputs meet in a tournament, as in mergedCursor. But sorted keys share long starts, so a match is decided by
+// offset-value codes, and seldom by the keys. A key is read as columns of six bytes, padded with zeros. Its code
+// has the first column in which it differs from the key that beat it, and its value there. All that a new row meets
+// on its way up were beaten by the row that it replaces. So the lower code wins, and the loser's stays true.
+type mergeRows struct {
+	kv.Row // valid until the next step
+	kind   byte
+
+	r      *AppRows
+	inputs []mergeInput
+	places []code // the winner, then the loser of each match
+	sum    []byte
+	warmed byte // keeps the compiler from dropping loads
+}
+
+// code has, from its top: how many columns before codedColumns the key differs, its value there, and the input's number.
+// Only that number is left if the key differs in none of them.
+type code uint64
+
+const (
+	inputBits    = 7
+	inputMask    = 1<<inputBits - 1
+	columnBytes  = 6
+	columnShift  = inputBits + 8*columnBytes
+	codedColumns = 1<<(64-columnShift) - 2
+	// endedCode is that of an input that has no row.
+	endedCode = code(math.MaxUint64)
+
+	_ = uint(inputMask + 1 - mostInputs)
+)
+
+const (
+	// usualKeyBytes covers most keys, with the zeros after them.
+	usualKeyBytes  = 2 * shortBytes
+	cacheLineBytes = 64
+	// mergeAhead is how much of an input is fetched at once.
+	mergeAhead = 64 << 10
+)
+
+type mergeInput struct {
+	blockReader
+	source *layerCursor
+	rows   int64 // so far
+}
+
+// mergeRows takes layers oldest first. There must be one, and no more than mostInputs.
+func (r *AppRows) mergeRows(layers []Layer) *mergeRows {
+	n := len(layers)
+	m := &mergeRows{r: r, inputs: make([]mergeInput, n), places: make([]code, n)}
+	m.Key = make([]byte, 0, usualKeyBytes)
+	winners, cursors := make([]code, 2*n), r.newCursors(layers)
+	for i := range cursors {
+		m.inputs[i].source = &cursors[i]
+		cursors[i].ahead = mergeAhead
+		winners[n+i] = m.step(code(i))
+	}
+	for place := n - 1; place > 0; place-- {
+		winners[place], m.places[place] = m.match(winners[2*place], winners[2*place+1])
+	}
+	m.places[0] = winners[1]
+	return m
+}
+
+// column needs eight zeros after k.
+func column(k []byte, n int) code {
+	at := min(n*columnBytes, len(k))
+	return code(binary.BigEndian.Uint64(k[at:at+8]) >> (64 - 8*columnBytes))
+}
+
+// differ returns two keys' codes, without inputs, for the first column from n on in which they differ.
+func differ(a, b []byte, n int) (code, code) {
+	for end := min(max(len(a), len(b)), codedColumns*columnBytes); n*columnBytes < end; n++ {
+		if x, y := column(a, n), column(b, n); x != y {
+			at := code(codedColumns-n) << columnShift
+			return at | x<<inputBits, at | y<<inputBits
+		}
+	}
+	return 0, 0
+}
+
+func (m *mergeRows) match(a, b code) (winner, loser code) {
+	if a^b > inputMask {
+		return min(a, b), max(a, b)
+	}
+	return m.breakTie(a, b)
+}
+
+func (m *mergeRows) breakTie(a, b code) (winner, loser code) {
+	if a == endedCode {
+		return a, b
+	}
+	aKey, bKey := m.inputs[a&inputMask].Key, m.inputs[b&inputMask].Key
+	x, y := differ(aKey, bKey, codedColumns-int(a>>columnShift)+1)
+	if loser = max(x|a&inputMask, y|b&inputMask); x == y {
+		loser = a & inputMask
+		if order := bytes.Compare(aKey, bKey); order < 0 || order == 0 && a > b {
+			loser = b & inputMask
+		}
+	}
+	return a ^ (b^loser)&inputMask, loser
+}
+
+// step moves an input on from m.key, and returns the code of its new row.
+func (m *mergeRows) step(input code) code {
+	in := &m.inputs[input]
+	for !in.next() {
+		m.r.fail(in.err())
+		block := in.source.nextBlock(m.r)
+		if block == nil {
+			return endedCode
+		}
+		in.reset(block)
+		for at := 0; at < len(block); at += cacheLineBytes { // The inputs are too many for the processor to foresee.
+			m.warmed += block[at]
+		}
+	}
+	in.rows++
+	_, c := differ(m.Key, in.Key, in.shared/columnBytes)
+	return c | input
+}
+
+// replay replaces the winner with its input's next row.
+func (m *mergeRows) replay() {
+	places := m.places
+	input := places[0] & inputMask
+	winner := m.step(input)
+	for place := uint(len(places)+int(input)) / 2; place > 0; place /= 2 {
+		if other := places[place]; winner^other > inputMask { // This is match, which is too long to be inlined.
+			winner, places[place] = min(winner, other), max(winner, other)
+		} else {
+			winner, places[place] = m.breakTie(winner, other)
+		}
+	}
+	places[0] = winner
+}
+
+func (m *mergeRows) next() bool {
+	if m.places[0] == endedCode {
+		return false
+	}
+	first := &m.inputs[m.places[0]&inputMask]
+	if size := len(first.Key); size+8 <= usualKeyBytes && cap(first.Key) >= usualKeyBytes {
+		to, from := m.Key[:usualKeyBytes], first.Key[:usualKeyBytes]
+		copyShort((*short)(to), (*short)(from))
+		copyShort((*short)(to[shortBytes:]), (*short)(from[shortBytes:]))
+		m.Key = m.Key[:size]
+	} else {
+		m.Key = append(m.Key[:0], first.Key[:size+8]...)[:size]
+	}
+	m.Value, m.Deleted, m.kind = first.Value, first.Deleted, first.kind
+	for m.replay(); m.places[0] <= inputMask && bytes.Equal(m.inputs[m.places[0]].Key, m.Key); m.replay() {
+		if m.kind == kindCounter {
+			m.sum = binary.AppendVarint(m.sum[:0], codec.Varint(m.Value)+codec.Varint(m.inputs[m.places[0]].Value))
+			m.Value = m.sum
+		}
+	}
+	return m.r.err == nil
+}
+
+// checkCounts follows the last row. It notices a page that is gone.
+func (m *mergeRows) checkCounts() error {
+	for i := range m.inputs {
+		if read, all := m.inputs[i].rows, m.inputs[i].source.layer.rows; all != 0 && read != all {
+			return fmt.Errorf("%w: a layer has %d of its %d rows", store.ErrCorrupt, read, all)
+		}
+	}
+	return nil
+}
+
+// nextBlock reads a whole layer as blocks, each of which outlasts the next call. It returns nil at the end, and after a failure.
+func (c *layerCursor) nextBlock(r *AppRows) (block []byte) {
+	if !c.layer.inBlocks() {
+		w := blockWriter{out: *turn(&c.encoded)}
+		for len(w.out) < pageBytes && c.next(r) {
+			w.add(&c.rows[c.at], appKind(c.rows[c.at].Key) == kindIndex)
+		}
+		if c.encoded[0] = w.out; len(w.out) == 0 {
+			return nil
+		}
+		return w.out
+	}
+	if len(c.blocks) == 0 && !c.ended {
+		c.ahead = mergeAhead
+		c.fetchBlocks(r)
+	}
+	if len(c.blocks) > 0 && r.err == nil {
+		block, c.blocks = c.blocks[0], c.blocks[1:]
+	}
+	return block
+}

@@ -1,0 +1,313 @@
+package layers
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+)
+
+const (
+	// A total that is older than the last keptBulk large writes is read anew, which costs no more than to look at them all.
+	keptBulk = 1024
+	// mostBulkFilter is the largest filter of a stage that is kept for that.
+	mostBulkFilter = 32 << 10
+	// totalBytes is what a total takes beside its name and lists.
+	totalBytes = 200
+)
+
+// totals keeps, by name, the shards' shares of the counters that have lately been read. A counter lies in the shards of
+// those who add to it, so without this each read looks in every layer of every shard. A write only marks the one share
+// that it changes, and the next reader reads that again. So the totals are exact, and cost a commit no read.
+//
+// Totals go into the young generation as they are used. When that is full, the old one is dropped.
+type totals struct {
+	most int64
+
+	mu         sync.Mutex
+	number     uint64 // of the latest moment
+	young, old map[uint64]*total
+	bytes      int64
+	bulk       []*bulkWrite // oldest first; only appended to and cut
+	bulkFrom   uint64       // all that came after this moment are there
+	apps       []uint32     // the last that a reader gave, to share its memory
+}
+
+type total struct {
+	name string
+	tallied
+}
+
+// tallied is what one moment showed of a counter. Its slices are replaced, never changed.
+type tallied struct {
+	at      uint64
+	apps    []uint32 // by shard, the app whose counter was read there, or 0
+	shares  []share  // those that are not zero
+	changes []change // since then; the last of each shard
+}
+
+type share struct {
+	shard store.Shard
+	value int64
+}
+
+// change says that a shard's share may differ between a moment and the one before.
+type change struct {
+	shard store.Shard
+	at    uint64
+}
+
+// bulkWrite is a change of too many counters to list.
+type bulkWrite struct {
+	change
+	stage  Layer
+	filter atomic.Pointer[summary]
+}
+
+var anyCounter = new(summary)
+
+func (ts *totals) advance(number uint64, effects []*effect, afresh bool) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if ts.number = number; afresh {
+		ts.young, ts.old, ts.bytes, ts.bulk, ts.bulkFrom = map[uint64]*total{}, nil, 0, nil, number
+		return
+	}
+	for _, t := range effects {
+		c := change{t.shard, number}
+		for _, hash := range t.counters {
+			if found, _ := ts.findLocked(hash); found != nil && !slices.Contains(found.changes, c) {
+				found.changes = append(slices.DeleteFunc(slices.Clone(found.changes), func(old change) bool { return old.shard == c.shard }), c)
+			}
+		}
+		for _, stage := range t.stages {
+			ts.bulk = append(ts.bulk, &bulkWrite{change: c, stage: stage})
+		}
+		if t.everything {
+			ts.bulk = append(ts.bulk, &bulkWrite{change: c})
+			ts.bulk[len(ts.bulk)-1].filter.Store(anyCounter)
+		}
+	}
+	if extra := len(ts.bulk) - keptBulk; extra > 0 {
+		ts.bulkFrom, ts.bulk = ts.bulk[extra-1].at, ts.bulk[extra:]
+	}
+}
+
+func (ts *totals) findLocked(hash uint64) (found *total, young bool) {
+	if found = ts.young[hash]; found != nil {
+		return found, true
+	}
+	return ts.old[hash], false
+}
+
+// useLocked returns a counter's total. One that is new knows no share, and hears of changes from now on.
+func (ts *totals) useLocked(name []byte) *total {
+	hash := counterHash(name)
+	t, young := ts.findLocked(hash)
+	if t == nil || t.name != string(name) || t.at < ts.bulkFrom {
+		t, young = &total{string(name), tallied{at: ts.number}}, false
+	}
+	if !young {
+		if ts.bytes > ts.most/2 {
+			ts.old, ts.young, ts.bytes = ts.young, map[uint64]*total{}, 0
+		}
+		ts.young[hash], ts.bytes = t, ts.bytes+totalBytes+int64(len(name))+ts.sizeLocked(&t.tallied)
+	}
+	return t
+}
+
+func (ts *totals) sizeLocked(t *tallied) int64 {
+	if len(t.apps) > 0 && &t.apps[0] == &ts.apps[0] {
+		return int64(16 * cap(t.shares))
+	}
+	return int64(16*cap(t.shares) + 4*len(t.apps))
+}
+
+// mayChange needs a stage's filter, and does without if the stage has been merged by the time that a reader looks.
+func (b *bulkWrite) mayChange(m *Moment, k []byte) bool {
+	filter := b.filter.Load()
+	if filter == nil {
+		r := &AppRows{view: store.View{Shard: b.shard, Reader: m}}
+		if filter = r.loadSummary(&b.stage); r.Close() != nil || len(filter.filter) > mostBulkFilter {
+			filter = anyCounter
+		}
+		b.filter.Store(filter)
+	}
+	return filter.mayHave(k)
+}
+
+// Count adds up some counters over some shards, as of one moment.
+type Count struct {
+	moment   *Moment
+	apps     []uint32
+	counters []counted
+	unknown  [][]int32  // by shard, the counters to read, in order of name
+	found    [][]addend // by shard
+}
+
+type counted struct {
+	name  []byte
+	total *total
+	known tallied // without the shares that may have changed
+	stale bool    // the total is worth replacing
+}
+
+type addend struct {
+	counter int32
+	value   int64
+}
+
+// Count begins one. apps gives the app's ID by shard, or 0 to leave a shard out.
+// Call Read for each of the others, at the same time or not, and if all succeed, Sums.
+func (m *Moment) Count(apps []uint32, names [][]byte) *Count {
+	c, ts := &Count{moment: m, counters: make([]counted, len(names)), unknown: make([][]int32, len(apps)), found: make([][]addend, len(apps))}, m.of.totals
+	order := make([]int, len(names))
+	ts.mu.Lock()
+	if !slices.Equal(apps, ts.apps) {
+		ts.apps = slices.Clone(apps)
+	}
+	for i, name := range names {
+		t := ts.useLocked(name)
+		c.counters[i], order[i] = counted{name: name, total: t, known: t.tallied}, i
+	}
+	bulk := ts.bulk
+	c.apps = ts.apps
+	ts.mu.Unlock()
+
+	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(names[a], names[b]) })
+	for n, i := range order {
+		counter := &c.counters[i]
+		counter.forgetChanged(m, bulk)
+		for s, app := range apps {
+			if app != 0 && (s >= len(counter.known.apps) || counter.known.apps[s] != app) {
+				if c.unknown[s] == nil {
+					c.unknown[s] = make([]int32, 0, len(order)-n)
+				}
+				c.unknown[s], counter.stale = append(c.unknown[s], int32(i)), true
+			}
+		}
+	}
+	return c
+}
+
+func (c *counted) forgetChanged(m *Moment, bulk []*bulkWrite) {
+	known, cloned := &c.known, false
+	if known.at > m.number {
+		*known = tallied{}
+		return
+	}
+	knows := func(s store.Shard) bool { return int(s) < len(known.apps) && known.apps[s] != 0 }
+	forget := func(s store.Shard) {
+		if !cloned {
+			known.apps, cloned = slices.Clone(known.apps), true
+		}
+		known.apps[s] = 0
+	}
+	for _, change := range known.changes {
+		if knows(change.shard) {
+			forget(change.shard)
+		}
+	}
+	var k kv.Key
+	for _, b := range bulk[sort.Search(len(bulk), func(i int) bool { return bulk[i].at > known.at }):] {
+		if b.at > m.number {
+			break
+		} else if c.stale = true; !knows(b.shard) {
+			continue
+		}
+		if k = (Space{App: known.apps[b.shard]}).counter(k[:0], c.name); b.mayChange(m, k) {
+			forget(b.shard)
+		}
+	}
+}
+
+// Read finds the shares of a shard that are not known.
+func (c *Count) Read(s store.Shard) error {
+	wanted := c.unknown[s]
+	if len(wanted) == 0 {
+		return nil
+	}
+	r, err := OpenAppRows(store.View{Shard: s, Reader: c.moment})
+	if err != nil {
+		return err
+	}
+	keys, buf := make([][]byte, len(wanted)), make(kv.Key, 0, len(wanted)*(2+len(c.counters[wanted[0]].name)))
+	for i, counter := range wanted {
+		from := len(buf)
+		buf = Space{App: c.apps[s]}.counter(buf, c.counters[counter].name)
+		keys[i] = buf[from:].Clip()
+	}
+	layers, sums := r.layersOf(c.apps[s]), make([]int64, len(wanted))
+	for i := range layers {
+		r.find(&layers[i], keys, func(n int, found kv.Row) { sums[n] += codec.Varint(found.Value) })
+	}
+	for n, sum := range sums {
+		if sum != 0 {
+			c.found[s] = append(c.found[s], addend{wanted[n], sum})
+		}
+	}
+	return r.Close()
+}
+
+// Sums returns the counters, and keeps their shares for the next reader.
+func (c *Count) Sums() []int64 {
+	for i := range c.counters {
+		if known := &c.counters[i].known; c.counters[i].stale {
+			merged := c.withOthers(known.apps)
+			known.shares = slices.DeleteFunc(slices.Clone(known.shares), func(s share) bool {
+				return known.apps[s.shard] == 0 || known.apps[s.shard] != merged[s.shard]
+			})
+			known.apps = merged
+		}
+	}
+	for s, found := range c.found {
+		for _, a := range found {
+			known := &c.counters[a.counter].known
+			known.shares = append(known.shares, share{store.Shard(s), a.value})
+		}
+	}
+	sums := make([]int64, len(c.counters))
+	for i := range c.counters {
+		for _, s := range c.counters[i].known.shares {
+			if c.apps[s.shard] != 0 {
+				sums[i] += s.value
+			}
+		}
+	}
+	c.keep()
+	return sums
+}
+
+// withOthers returns c.apps, with known's in the shards that it leaves out.
+func (c *Count) withOthers(known []uint32) []uint32 {
+	merged, cloned := c.apps, false
+	for s, app := range known {
+		if app != 0 && merged[s] == 0 {
+			if !cloned {
+				merged, cloned = slices.Clone(merged), true
+			}
+			merged[s] = app
+		}
+	}
+	return merged
+}
+
+func (c *Count) keep() {
+	ts, now := c.moment.of.totals, c.moment.number
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for i := range c.counters {
+		if counter := &c.counters[i]; counter.stale && counter.total.at <= now {
+			t := &counter.total.tallied
+			later := slices.DeleteFunc(slices.Clone(t.changes), func(c change) bool { return c.at <= now })
+			ts.bytes -= ts.sizeLocked(t)
+			*t = tallied{now, counter.known.apps, counter.known.shares, later}
+			ts.bytes += ts.sizeLocked(t)
+		}
+	}
+}
