@@ -182,20 +182,6 @@ func (cs *Consumers) Grant(u Update, name string, upTo uint32) (uint64, error) {
 	return u.Header.Changes.Head, nil
 }
 
-// Mark stores a page's marks, and returns a position that only replicas which have them reach.
-func (cs *Consumers) Mark(u Update, of store.Consumer, marks []store.Mark) (uint64, error) {
-	if c := cs.byName[of.Name]; c == nil || c.ID != of.ID {
-		return 0, ErrUnknownConsumer
-	} else if !c.Marked {
-		c.Marked = true
-		u.PutConsumer(c.Consumer)
-	}
-	for _, m := range marks {
-		u.PutMark(of.ID, m)
-	}
-	return Tick(&u.Header.Changes, u.Now), nil
-}
-
 // Drop is the first step of removing a consumer, which every shard takes before any takes
 // the second. From then on the consumer is refused. One that began after the order is spared.
 func (cs *Consumers) Drop(u Update, name string, ordered uint64) {

@@ -63,7 +63,7 @@ func (n *Node) RestoredFrom() string { return n.cluster.RestoredFrom() }
 type changeCalls struct {
 	readChanges *rpc.Method[changelog.Request, changelog.Page]
 	tailChanges *rpc.Method[tailRequest, changelog.Tail]
-	putMarks    *rpc.Method[marksRequest, uint64]
+	putMarks    *rpc.Method[changelog.Marking, changelog.Marked]
 	noteRewound *rpc.Method[store.Consumer, none]
 	tickLog     *rpc.Method[none, uint64]
 	permitSlots *rpc.Method[changelog.Wish, uint64]
@@ -75,19 +75,14 @@ type tailRequest struct {
 	Wait  time.Duration
 }
 
-type marksRequest struct {
-	Consumer store.Consumer
-	Marks    []store.Mark
-}
-
 func (n *Node) registerChangeCalls() changeCalls {
 	n.cluster.Calls().HandleStream(tailsStream, n.serveTails)
 	return changeCalls{
 		newsTurns:   semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2),
 		readChanges: rpc.Register(n.cluster.Calls(), "changes.read", rpc.AnyReplica, n.readChanges),
 		tailChanges: rpc.Register(n.cluster.Calls(), "changes.tail", rpc.AnyReplica, n.tailChanges),
-		putMarks: onConsumers(n, "consumer.mark", func(u changelog.Update, cs *changelog.Consumers, r marksRequest) (uint64, error) {
-			return cs.Mark(u, r.Consumer, r.Marks)
+		putMarks: onConsumers(n, "consumer.mark", func(u changelog.Update, cs *changelog.Consumers, m changelog.Marking) (changelog.Marked, error) {
+			return cs.Mark(u, m)
 		}),
 		noteRewound: onConsumers(n, "consumer.rewound", func(u changelog.Update, cs *changelog.Consumers, c store.Consumer) (none, error) {
 			cs.NoteRewound(u, c)
@@ -104,11 +99,10 @@ func (n *Node) registerChangeCalls() changeCalls {
 
 // ReadChanges returns what follows a position in one shard. It does not wait for more.
 func (n *Node) ReadChanges(ctx context.Context, shard int, req changelog.Request) (changelog.Page, error) {
-	page, err := n.calls.readChanges.Call(ctx, shard, req)
-	if err == nil && len(page.Marks) > 0 {
-		page.Seen, err = n.calls.putMarks.Call(ctx, shard, marksRequest{req.Consumer, page.Marks})
-		page.Next.Seen = page.Seen
-	} else if errors.Is(err, changelog.ErrRewound) {
+	page, err := changelog.ReadAndMark(req,
+		func(req changelog.Request) (changelog.Page, error) { return n.calls.readChanges.Call(ctx, shard, req) },
+		func(m changelog.Marking) (changelog.Marked, error) { return n.calls.putMarks.Call(ctx, shard, m) })
+	if errors.Is(err, changelog.ErrRewound) {
 		// The refusal does not wait long for a shard that cannot store it.
 		ctx, cancel := context.WithTimeout(ctx, notePatience)
 		defer cancel()

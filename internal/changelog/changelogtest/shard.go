@@ -92,19 +92,25 @@ func (s *Shard) Open(o changelog.Opening) (opened changelog.Opened, err error) {
 }
 
 // Read returns a page, with its marks stored.
-func (s *Shard) Read(req changelog.Request) (page changelog.Page, err error) {
+func (s *Shard) Read(req changelog.Request) (changelog.Page, error) {
+	return changelog.ReadAndMark(req, s.ReadUnmarked, s.Mark)
+}
+
+// ReadUnmarked is a replica's side of Read.
+func (s *Shard) ReadUnmarked(req changelog.Request) (page changelog.Page, err error) {
 	s.Snapshot(func(v store.View) {
 		var h store.Header
 		if h, err = v.Header(); err == nil {
 			page, err = changelog.Read(v, h.Changes, req)
 		}
 	})
-	if err == nil && len(page.Marks) > 0 {
-		s.Update(func(u changelog.Update, cs *changelog.Consumers) {
-			page.Next.Seen, err = cs.Mark(u, req.Consumer, page.Marks)
-		})
-	}
 	return page, err
+}
+
+// Mark is the leader's side of Read.
+func (s *Shard) Mark(m changelog.Marking) (marked changelog.Marked, err error) {
+	s.Update(func(u changelog.Update, cs *changelog.Consumers) { marked, err = cs.Mark(u, m) })
+	return marked, err
 }
 
 // State returns a repo's state.
