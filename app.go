@@ -88,7 +88,7 @@ type Change struct {
 	// Active says whether the account may be shown, and Status why not.
 	Active bool
 	Status string
-	// Handle is what the DID document claims. It is not verified.
+	// Handle is what the DID document claims. [Engine.Handle] checks it.
 	Handle, Host string
 	// Ops yields the changed records in path order, with the old record for an
 	// update or a delete. An op is valid until the next, and must not be

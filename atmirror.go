@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/handles"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/nodeapi"
@@ -110,6 +111,8 @@ type Config struct {
 	SeedPassword string
 	// AllowNet holds private networks in which hosts may be reached. Empty allows none.
 	AllowNet []netip.Prefix
+	// DNS is the server that handles are looked up at, like "10.0.0.2:53". Empty means the system's. With one, handles may end in .test.
+	DNS string
 
 	// PeerListen is the address for other nodes. Empty runs the node alone.
 	PeerListen string
@@ -187,6 +190,9 @@ func (c Config) Validate() error {
 	if c.SeedFrom != "" {
 		errs = append(errs, checkURL("mirror to seed from", c.SeedFrom, "https", "http"))
 	}
+	if _, err := netip.ParseAddrPort(c.DNS); err != nil && c.DNS != "" {
+		errs = append(errs, errors.New("the DNS server needs an IP address and a port, like 10.0.0.2:53"))
+	}
 	kept, keptErr := collections.Parse(c.Collections)
 	sent, sentErr := collections.Parse(c.TapCollections)
 	if err := errors.Join(keptErr, sentErr, kept.CheckOverlap(sent)); err != nil {
@@ -227,10 +233,11 @@ func checkURL(what, text string, schemes ...string) error {
 
 // Engine is a running node.
 type Engine struct {
-	node   *engine.Node
-	server *server.Server
-	addr   string
-	close  func() error
+	node     *engine.Node
+	server   *server.Server
+	accounts handles.Accounts
+	addr     string
+	close    func() error
 }
 
 // Start runs a node until Close. It returns once the node is a member of its
@@ -253,7 +260,7 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	inner.Register = func(n *engine.Node) {
 		n.SetEntrySpacing(on.EntrySpacing)
 		n.RankAfresh(on.RankAfresh)
-		channel.Register(n)
+		channel.Register(n, cfg.lookups(on, n.Hosts().UserAgent()))
 	}
 	inner.AroundLists = func(n *engine.Node, take func() error) error {
 		listener.ServeRemedies(n, logger)
@@ -268,13 +275,15 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 		listener.Close()
 		return nil, err
 	}
-	srv := server.New(node, logger)
+	accounts := handles.Accounts{Checker: handles.NewChecker(cfg.lookups(on, node.Hosts().UserAgent())), Repo: node.Repo}
+	srv := server.New(node, accounts, logger)
 	channel.Routes(srv.Mux)
-	e := &Engine{node: node, server: srv, addr: listener.Addr().String()}
+	e := &Engine{node: node, server: srv, accounts: accounts, addr: listener.Addr().String()}
 	e.close = sync.OnceValue(func() error {
 		listener.Close()
 		srv.Close()
 		channel.Close()
+		accounts.Close()
 		return node.Close()
 	})
 	if cfg.Routes != nil {

@@ -58,7 +58,7 @@ type RepoInfo struct {
 	Status string `json:"status,omitempty"`
 	// Hidden is set if the operator has hidden the account itself, and not just its host.
 	Hidden bool `json:"hidden,omitempty"`
-	// Handle is what the DID document claims. It is not verified.
+	// Handle is what the DID document claims. [Engine.Handle] checks it.
 	Handle string `json:"handle,omitempty"`
 	Host   string `json:"host,omitempty"`
 

@@ -25,6 +25,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -56,7 +57,8 @@ type Mirror struct {
 	machine  machine.Machine
 	server   *server
 	password string
-	keys     int // made so far
+	owners   sync.Map // handle -> DID
+	keys     int      // made so far
 }
 
 // Start runs a node with cfg's Apps and Routes. Settings such as Collections, Shards and Password apply too.
@@ -71,6 +73,7 @@ func Start(t testing.TB, cfg atmirror.Config) *Mirror {
 	}
 	t.Cleanup(server.close)
 	m := &Mirror{t: t, server: server, machine: machine.Machine{FS: vfs.NewMem(), Net: process, EntrySpacing: time.Millisecond, RankAfresh: true}}
+	m.machine.HandleOwner = m.ownerOf
 	m.Client = &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 		return process.Dial(ctx, new(net.Dialer), address)
 	}}}

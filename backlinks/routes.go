@@ -114,14 +114,29 @@ type backlinksReply struct {
 	Cursor  *string    `json:"cursor"`
 }
 
+// accountsOf returns the sorted DIDs of those that a request names.
+func (s service) accountsOf(r request) (dids []string, err error) {
+	dids = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(r.Form["did"]))), func(did string) bool { return did == "" })
+	if len(dids) > maxDIDs {
+		return nil, httpjson.BadRequest("did can be given %d times", maxDIDs)
+	}
+	for i, name := range dids {
+		if dids[i], err = s.engine.Resolve(r.Context(), name); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(dids)
+	return slices.Compact(dids), nil
+}
+
 func (s service) backlinks(r request) (any, error) {
 	oldestFirst, err := strconv.ParseBool(cmp.Or(r.FormValue("reverse"), "false"))
 	if err != nil {
 		return nil, httpjson.BadRequest("reverse must be true or false")
 	}
-	dids := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(r.Form["did"]))), func(did string) bool { return did == "" })
-	if len(dids) > maxDIDs || slices.ContainsFunc(dids, func(did string) bool { return !strings.HasPrefix(did, "did:") || !isLink([]byte(did)) }) {
-		return nil, httpjson.BadRequest("did must be a DID, and can be given %d times", maxDIDs)
+	dids, err := s.accountsOf(r)
+	if err != nil {
+		return nil, err
 	}
 	at, limit, err := r.paging(fmt.Sprint(oldestFirst, dids))
 	if err != nil {

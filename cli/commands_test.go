@@ -51,7 +51,7 @@ func TestCommands(t *testing.T) {
 	require.Contains(t, must(t, "status", "--host", host), "1 shown")
 	require.Contains(t, must(t, "cluster"), "4 shards")
 	require.Contains(t, must(t, "repo", did), "State synchronized")
-	fails(t, "handles are not resolved", "repo", "alice.test")
+	fails(t, "no account has this handle", "repo", "alice.test")
 	fails(t, "does not know", "repo", alice)
 	fails(t, "does not know", "resync", alice)
 	fails(t, "no repo on https://pds.test", "resync", "pds.test")

@@ -20,10 +20,10 @@ const trackChunk = 10_000
 
 type repoCmd struct {
 	showFlags
-	DID string `arg:"" name:"did" help:"The repo, as its DID or an at:// URI."`
+	DID string `arg:"" name:"did" help:"The repo, as its DID, its handle or an at:// URI."`
 }
 
-// repoPath returns the route of the repo that a DID or an at:// URI names.
+// repoPath returns the route of the repo that a DID, a handle or an at:// URI names.
 func repoPath(name string) string { return "/v1/repos/" + url.PathEscape(repoName(name)) }
 
 func repoName(name string) string {

@@ -10,7 +10,7 @@ import (
 // CheckDID returns a [BadRequest] unless did has the form of a DID.
 func CheckDID(did string) error {
 	if !atp.ValidDID(did) {
-		return BadRequest("%.80q is not a DID, like did:plc:ewvi7nxzyoun6zhxrhs64oiz; handles are not resolved", did)
+		return BadRequest("%.80q is not a DID, like did:plc:ewvi7nxzyoun6zhxrhs64oiz; this route takes no handle", did)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/handles"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/query"
 )
@@ -20,6 +21,9 @@ var verdicts = []struct {
 	{query.ErrUnknownRepo, http.StatusNotFound, "RepoNotFound"},
 	{query.ErrNotLoaded, http.StatusBadRequest, "RepoNotFound"},
 	{query.ErrInactive, http.StatusBadRequest, "RepoDeactivated"}, // if it has no status
+	{handles.ErrNotFound, http.StatusBadRequest, "HandleNotFound"},
+	{handles.ErrNoAnswer, http.StatusServiceUnavailable, "HandleUnchecked"},
+	{handles.ErrBusy, http.StatusServiceUnavailable, "Busy"},
 	{query.ErrPartial, http.StatusNotImplemented, "MethodNotImplemented"},
 	{query.ErrNotKept, http.StatusBadRequest, "CollectionNotMirrored"},
 	{query.ErrNotFetched, http.StatusServiceUnavailable, "NotFetchedYet"},
@@ -32,10 +36,10 @@ var verdicts = []struct {
 // WriteError sends err. An [Error], or an error of a Reader that is an answer, gets the reply that the engine's own
 // routes give. Any other says nothing about the thing asked for, so it becomes a 503, to be tried again here or on another node.
 func WriteError(w http.ResponseWriter, err error) {
-	if errors.Is(err, memory.ErrBusy) || errors.Is(err, query.ErrOverloaded) {
+	e := replyTo(err)
+	if e.Name == "Busy" {
 		w.Header().Set("Retry-After", "1")
 	}
-	e := replyTo(err)
 	Write(w, e.Code, e)
 }
 

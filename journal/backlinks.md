@@ -32,7 +32,9 @@ A read for given accounts has only the request's deadline for that, and meets on
 A first page used to skip its scan of future keys if it had as many links as the total. The total is read earlier, so a new link could take the place of those:
 4 of 3,500 lists under load lacked some. It now scans all keys at once, and starts again only if it meets a future one.
 
-A megabyte can hold 200,000 links, so only 1,000 count. A commit can still bring 200 such records. Replacing 100,000 links took 2.3 s, mostly on that repo's queue: meanwhile the slowest commit of another repo in the shard
+A megabyte can hold 200,000 links, so at first only 1,000 counted, down to 32 levels. That gave short counts with no sign, and bounded little, since a commit can bring 200 records.
+Now all count, and a source that is too deep to be searched is refused when it is asked for. On busy cores, replacing one record's 10,000 links took 0.49 s and 90,000 took 3.5 s.
+Four fifths of the app's time is the one `Lookup` for each list. Replacing 100,000 links took 2.3 s, mostly on that repo's queue: meanwhile the slowest commit of another repo in the shard
 took 96 ms against 15, in one run on two cores. Nothing limits an account that does so all day.
 
 ## Constellation's clients

@@ -72,8 +72,9 @@ One node of 6 cores on a shared machine, one run each. The figures are the p99 i
 | 5,000 | 87, then 36 | 34, then 43 |
 | 1,500 | 25, then 7 | 121, then 7, beside a compiler |
 
-Bundles and summaries took 0.37 s of the 1.29 s that counts had in the first run's profile. So the cause is likely, but these runs do not prove the cure,
-and none reached 0.3 s or a refusal. It has not been run at full size.
+Those runs proved nothing, so it was run at full size, three times each in turn. The p99 of the first second's counts fell from 288, 278 and 233 ms to 100, 120 and 95.
+In the next three seconds it was 9 to 13 ms for both. So the load was a wrong guess: these were a node's first reads ever. A profile has 0.3 to 0.4 s of CPU for indexing
+the open layers, and 0.05 s for summaries. Indexing as entries are applied would end that wait too, but would cost every commit on replicas that nobody reads.
 
 ## A flood
 
@@ -93,7 +94,24 @@ Single runs of 5,000 searches a second, on 2,000 connections to each node:
 It was not kept. Our reading of the last row is that a node which has timed no turn admits everybody, and can then refuse none of them.
 Such a design needs a hard bound on unfinished requests, and not only an estimate.
 
+What was kept has three parts, measured only together. A request keeps its place in the queue for its later reads, so a new one begins only when no older one wants
+a turn; that bounds those that have begun with no count. Those that wait to begin are counted from before their barrier, with a hard cap beside the estimate.
+And one that has waited 0.4 s after all is refused, unless few wait.
+
+A cap on all unfinished requests was rejected, by reasoning. Its places would be held through an election, and one that is small enough for searches starves counts when peers are far.
+
+| 20,000 searches a second, at full size, in turn | Before | Now |
+|---|---|---|
+| Answered within a second, each second | 180; 108; 640 | 282; 686; 637 |
+| p50, s | 0.80; 2.11; 0.53 | 0.90; 0.32; 0.35 |
+| p99, s | 2.2; 2.9; 1.1 | 1.5; 0.83; 0.89 |
+| Neither answered nor refused in time, % | 0.7; 0.7; 0.2 | 0.5; 0; 0 |
+| Slowest commit, in the one 5 s window that was printed during the flood, ms | 251; 187; 139 | 127; 79; 93 |
+| The cores' wait for a busy host, s | 106; 71; 0.2 | 61; 21; 0.4 |
+
+The last row favours the new build. On a quiet host the old one did not collapse either, so much of the first report's collapse was the host's doing.
+
 ## What is left
 
-- A flood of thirty times the capacity must be taken to collapse still. While commits are late, the 32 reads that may always queue share one core.
+- While commits are late, the 32 requests that may always wait share an eighth of the cores.
 - A search starts a cursor in every layer of every shard, and that was most of its profile.

@@ -13,12 +13,13 @@ const accountPosts = 25
 
 type account struct {
 	DID string `json:"did"`
-	// Handle is what the DID document claims. Nobody has checked it.
-	Handle      string `json:"handle,omitempty"`
-	DisplayName string `json:"displayName,omitempty"`
-	Description string `json:"description,omitempty"`
-	Records     int64  `json:"records"`
-	Followers   count  `json:"followers"`
+	// Handle is what the DID document claims. Show it as the account's only if HandleCheck is "verified".
+	Handle      string               `json:"handle,omitempty"`
+	HandleCheck atmirror.HandleCheck `json:"handleCheck,omitempty"`
+	DisplayName string               `json:"displayName,omitempty"`
+	Description string               `json:"description,omitempty"`
+	Records     int64                `json:"records"`
+	Followers   count                `json:"followers"`
 	// Posts is absent if the mirror keeps none.
 	Posts []*post `json:"posts,omitzero"`
 	// MorePosts says that there are older ones.
@@ -26,10 +27,14 @@ type account struct {
 }
 
 func (s service) account(r *http.Request) (any, error) {
-	ctx, did := r.Context(), r.PathValue("did")
-	repo, err := s.reader.Repo(ctx, did)
+	ctx := r.Context()
+	var repo atmirror.RepoInfo
+	did, err := s.engine.Resolve(ctx, r.PathValue("did"))
+	if err == nil {
+		repo, err = s.reader.Repo(ctx, did)
+	}
 	switch {
-	case errors.Is(err, atmirror.ErrUnknownRepo):
+	case errors.Is(err, atmirror.ErrUnknownRepo), errors.Is(err, atmirror.ErrHandleNotFound), errors.Is(err, atmirror.ErrInvalid):
 		return nil, httpjson.Errorf(http.StatusNotFound, "AccountNotFound", "the mirror does not know this account")
 	case err != nil:
 		return nil, err
@@ -39,6 +44,9 @@ func (s service) account(r *http.Request) (any, error) {
 		return nil, httpjson.Errorf(http.StatusNotFound, "AccountInactive", "this account is not active")
 	}
 	a := account{DID: did, Handle: repo.Handle, Records: repo.Records, Posts: []*post{}}
+	if a.Handle != "" {
+		s.checkHandle(ctx, &a)
+	}
 
 	c, err := s.count(ctx, subjects{Accounts: []string{did}})
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/larkfeed/atmirror"
@@ -82,7 +83,12 @@ func (asked subjects) keys(a app) (keys [][]byte) {
 
 // count reads all the counters in one request to each node.
 func (s service) count(ctx context.Context, asked subjects) (counts, error) {
-	sums, err := inOneVersion(ctx, s.reader, func(a app) ([]int64, error) { return s.reader.Sum(ctx, asked.keys(a)) })
+	names, err := s.withDIDs(ctx, slices.Concat(asked.Posts, asked.Accounts))
+	if err != nil {
+		return counts{}, err
+	}
+	byDID := subjects{names[:len(asked.Posts)], names[len(asked.Posts):], asked.Collections}
+	sums, err := inOneVersion(ctx, s.reader, func(a app) ([]int64, error) { return s.reader.Sum(ctx, byDID.keys(a)) })
 	if err != nil {
 		return counts{}, err
 	}

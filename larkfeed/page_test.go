@@ -98,7 +98,7 @@ func TestPageFitsAPhoneWhateverItShows(t *testing.T) {
 	}
 	b := openWith(t, map[string]any{
 		"/larkfeed/top":       frontPage{Top: posts, Hashtags: []hashtag{{unbroken[:64], 1234}}},
-		"/larkfeed/accounts/": map[string]any{"displayName": stacked + unbroken, "handle": unbroken[:253], "description": unbroken, "records": 1, "followers": 1, "posts": posts},
+		"/larkfeed/accounts/": map[string]any{"did": alice, "displayName": stacked + unbroken, "handle": unbroken[:253], "description": unbroken, "records": 1, "followers": 1, "posts": posts},
 	})
 	b.Resize(360, 700)
 	fits := func(name, selector string) {

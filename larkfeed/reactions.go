@@ -60,6 +60,11 @@ func (s service) reactions(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	uris, err := s.withDIDs(ctx, []string{uri})
+	if err != nil {
+		return nil, err
+	}
+	uri = uris[0]
 	page, err := inOneVersion(ctx, s.reader, func(a app) (page reactionPage, err error) {
 		if !a.listsReactions {
 			return page, atmirror.ErrLoading

@@ -23,6 +23,8 @@ type Machine struct {
 	EntrySpacing time.Duration
 	// RankAfresh makes a ranking anew for each read, so that it never trails.
 	RankAfresh bool
+	// HandleOwner, if set, gives the DID that a handle names, or "". Reads ask it each time.
+	HandleOwner func(handle string) string
 	// Versions, if set, makes the node act as a program with that range.
 	Versions version.Range
 	// OnWrite is shown each batch that one of the node's replicas applies.

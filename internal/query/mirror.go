@@ -53,6 +53,7 @@ type mirrorReads struct {
 	record      sizedMethod[RecordRef, atp.Entry]
 	records     sizedMethod[[]RecordRef, []atp.Entry]
 	listRecords sizedMethod[listRecordsRequest, []atp.Entry]
+	describe    sizedMethod[string, Description]
 	listRepos   *rpc.Method[listReposRequest, []RepoInfo]
 	export      *rpc.Stream[exportRequest]
 }
@@ -91,6 +92,7 @@ func (q *Service) registerMirrorReads() mirrorReads {
 				})
 				return entries, err
 			}),
+		describe: onRecords(q, "repo.describe", costly, func(string) int { return 16 }, q.readDescription),
 		listRepos: OnReplica(q.views, "repo.list", func(v store.View, r listReposRequest) (repos []RepoInfo, err error) {
 			err = v.States(r.After, func(did string, s *actor.State) bool {
 				if s.Loaded() {

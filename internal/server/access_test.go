@@ -80,12 +80,13 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 	protocol := []string{
 		"GET /xrpc/com.atproto.sync.getRepo", "GET /xrpc/com.atproto.sync.listRepos", "GET /xrpc/com.atproto.sync.getLatestCommit",
 		"GET /xrpc/com.atproto.sync.getRepoStatus", "GET /xrpc/com.atproto.repo.getRecord", "GET /xrpc/com.atproto.repo.listRecords", "/xrpc/{method}",
+		"GET /xrpc/com.atproto.repo.describeRepo", "GET /xrpc/com.atproto.identity.resolveHandle",
 	}
 	app, otherApp, files := []string{"GET /app/", "POST /app/read"}, []string{"GET /apple", "GET /{name}"}, []string{"GET /ui/"}
 	stream := []string{"GET /subscribe"}
 	reads := slices.Concat(protocol, stream, app, otherApp, files, []string{
 		"GET /status/", "GET /metrics", "GET /v1/status", "GET /v1/history", "GET /v1/cluster", "GET /v1/hosts", "GET /v1/consumers", "GET /v1/apps", "GET /v1/collections",
-		"GET /v1/repos", "GET /v1/repos/{did}", "GET /v1/repos/{did}/erasure", "POST /v1/identities", "GET /health", "GET /info/{did}", "GET /stats/{name}",
+		"GET /v1/repos", "GET /v1/repos/{did}", "GET /v1/repos/{did}/handle", "GET /v1/repos/{did}/erasure", "POST /v1/identities", "GET /health", "GET /info/{did}", "GET /stats/{name}",
 	})
 	for name, c := range map[string]struct{ paths, public []string }{
 		"closed":       {},

@@ -24,7 +24,8 @@ const (
 
 // adminRoutes explain one repo, and change what the cluster does.
 func (s *Server) adminRoutes() {
-	s.json("GET /v1/repos/{did}", httpjson.WithDID(s.describeRepo))
+	s.json("GET /v1/repos/{did}", s.withAccount(s.describeRepo))
+	s.json("GET /v1/repos/{did}/handle", s.withAccount(s.checkHandle))
 	s.json("POST /v1/repos/{did}/resync", httpjson.WithDID(s.resyncRepo))
 	s.json("POST /v1/identities", s.identities)
 	s.json("POST /v1/repos/track", withDIDs(s.node.Track))

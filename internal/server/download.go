@@ -32,7 +32,7 @@ func (s *Server) getRepo(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	deadline := time.AfterFunc(httpjson.Timeout, cancel)
-	car, err := readRepo(r.WithContext(ctx), "did", s.node.Export)
+	car, err := readRepo(s, r.WithContext(ctx), "did", s.node.Export)
 	deadline.Stop()
 	if err != nil {
 		httpjson.WriteError(w, explain(err))

@@ -20,6 +20,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/export"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/handles"
 	"github.com/larkfeed/atmirror/internal/jetstream"
 )
 
@@ -35,19 +36,20 @@ type Server struct {
 	// Feed reads the change log for all of them.
 	Feed *feed.Service
 
-	node    *engine.Node
-	log     *slog.Logger
-	history history
-	scraped scrapedStatus
-	surveys surveys
-	backups atomic.Int32 // being written
-	stop    context.CancelFunc
-	done    sync.WaitGroup
+	node     *engine.Node
+	accounts handles.Accounts
+	log      *slog.Logger
+	history  history
+	scraped  scrapedStatus
+	surveys  surveys
+	backups  atomic.Int32 // being written
+	stop     context.CancelFunc
+	done     sync.WaitGroup
 }
 
 // New returns a node's routes. Close it before the node.
-func New(node *engine.Node, logger *slog.Logger) *Server {
-	s := &Server{Mux: &Mux{Apps: http.NewServeMux()}, Feed: feed.NewService(node), node: node, log: logger}
+func New(node *engine.Node, accounts handles.Accounts, logger *slog.Logger) *Server {
+	s := &Server{Mux: &Mux{Apps: http.NewServeMux()}, Feed: feed.NewService(node), node: node, accounts: accounts, log: logger}
 	node.Erasures().Await(s.Feed.HoldsErased)
 	s.routes()
 

@@ -22,6 +22,8 @@ func (s *Server) xrpcRoutes() {
 	s.json("GET /xrpc/com.atproto.sync.getRepoStatus", s.getRepoStatus)
 	s.json("GET /xrpc/com.atproto.repo.getRecord", s.getRecord)
 	s.json("GET /xrpc/com.atproto.repo.listRecords", s.listRecords)
+	s.json("GET /xrpc/com.atproto.repo.describeRepo", s.describeAccount)
+	s.json("GET /xrpc/com.atproto.identity.resolveHandle", s.resolveHandle)
 	s.json("/xrpc/{method}", func(r *http.Request) (any, error) {
 		return nil, httpjson.Errorf(http.StatusNotImplemented, "MethodNotImplemented", "a mirror does not serve %s %s", r.Method, r.PathValue("method"))
 	})
@@ -31,18 +33,19 @@ func refuse(name, message string) error {
 	return httpjson.Errorf(http.StatusBadRequest, name, "%s", message)
 }
 
-// readRepo runs one read of the repo that a parameter names, and refuses as a PDS would.
-func readRepo[T any](r *http.Request, parameter string, read func(ctx context.Context, did string) (T, error)) (answer T, err error) {
-	did := r.URL.Query().Get(parameter)
-	if did == "" {
+// readRepo runs one read of the repo that a parameter names, by its DID or its handle, and refuses as a PDS would.
+func readRepo[T any](s *Server, r *http.Request, parameter string, read func(ctx context.Context, did string) (T, error)) (answer T, err error) {
+	name := r.URL.Query().Get(parameter)
+	if name == "" {
 		return answer, httpjson.BadRequest("the parameter %s is required", parameter)
 	}
-	if err := httpjson.CheckDID(did); err != nil {
-		return answer, err
+	did, err := s.accounts.Resolve(r.Context(), name)
+	if err == nil {
+		answer, err = read(r.Context(), did)
 	}
-	switch answer, err = read(r.Context(), did); {
+	switch {
 	case errors.Is(err, query.ErrUnknownRepo):
-		err = refuse("RepoNotFound", "the mirror does not know "+did)
+		err = refuse("RepoNotFound", "the mirror does not know "+name)
 	case errors.Is(err, query.ErrNotLoaded):
 		err = errNotLoaded
 	}
@@ -76,7 +79,7 @@ func (s *Server) listRepos(r *http.Request) (any, error) {
 }
 
 func (s *Server) getLatestCommit(r *http.Request) (any, error) {
-	repo, err := readRepo(r, "did", s.node.Repo)
+	repo, err := readRepo(s, r, "did", s.node.Repo)
 	switch {
 	case err != nil:
 	case !repo.Active:
@@ -88,7 +91,7 @@ func (s *Server) getLatestCommit(r *http.Request) (any, error) {
 }
 
 func (s *Server) getRepoStatus(r *http.Request) (any, error) {
-	repo, err := readRepo(r, "did", s.node.Repo)
+	repo, err := readRepo(s, r, "did", s.node.Repo)
 	reply := repoStatus{DID: repo.DID, Active: repo.Active, Status: actor.PublicStatus(repo.Status)}
 	if repo.Active {
 		reply.Rev = repo.Rev
@@ -120,8 +123,10 @@ func (s *Server) getRecord(r *http.Request) (any, error) {
 	if !atp.ValidPath(path) {
 		return nil, httpjson.BadRequest("collection and rkey must be like app.bsky.feed.post and 3jzfcijpj2z2a")
 	}
-	entry, err := readRepo(r, "repo", func(ctx context.Context, did string) (atp.Entry, error) {
-		return s.node.Record(ctx, query.RecordRef{DID: did, Path: path})
+	ref := query.RecordRef{Path: path}
+	entry, err := readRepo(s, r, "repo", func(ctx context.Context, did string) (atp.Entry, error) {
+		ref.DID = did
+		return s.node.Record(ctx, ref)
 	})
 	if err != nil {
 		return nil, err
@@ -129,7 +134,7 @@ func (s *Server) getRecord(r *http.Request) (any, error) {
 	if cid := entry.CID; cid.IsZero() || q.Get("cid") != "" && q.Get("cid") != cid.String() {
 		return nil, refuse("RecordNotFound", "there is no such record")
 	}
-	return newRecord(q.Get("repo"), entry), nil
+	return newRecord(ref.DID, entry), nil
 }
 
 // listRecords goes from the highest record key down, unless reversed.
@@ -146,16 +151,16 @@ func (s *Server) listRecords(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, err := readRepo(r, "repo", func(ctx context.Context, did string) ([]atp.Entry, error) {
-		return s.node.ListRecords(ctx, did, q.Get("collection"), q.Get("cursor"), limit, !ascending)
+	return readRepo(s, r, "repo", func(ctx context.Context, did string) (any, error) {
+		entries, err := s.node.ListRecords(ctx, did, q.Get("collection"), q.Get("cursor"), limit, !ascending)
+		reply := struct {
+			Cursor  string   `json:"cursor,omitempty"`
+			Records []record `json:"records"`
+		}{Records: make([]record, len(entries))}
+		for i, e := range entries {
+			reply.Records[i] = newRecord(did, e)
+			_, reply.Cursor = atp.SplitPath(e.Path)
+		}
+		return reply, err
 	})
-	reply := struct {
-		Cursor  string   `json:"cursor,omitempty"`
-		Records []record `json:"records"`
-	}{Records: make([]record, len(entries))}
-	for i, e := range entries {
-		reply.Records[i] = newRecord(q.Get("repo"), e)
-		_, reply.Cursor = atp.SplitPath(e.Path)
-	}
-	return reply, err
 }

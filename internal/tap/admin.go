@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/handles"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/query"
 )
@@ -83,9 +84,9 @@ func (s *Service) info(ctx context.Context, did string) (any, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	handle, known := s.handles.known(did, repo.Handle, false)
-	if !known && !s.handles.check(ctx, did, handle) {
-		handle = invalidHandle
+	handle, _ := s.handles.Normal(repo.Handle)
+	if verified, _ := s.handles.Check(ctx, did, repo.Handle); !verified {
+		handle = handles.None
 	}
 	state, problem := tapStates[repo.State], ""
 	if state != "active" && (repo.Retries > 0 || state == "error") {

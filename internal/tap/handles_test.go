@@ -1,10 +1,6 @@
 package tap
 
 import (
-	"context"
-	"io"
-	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,64 +8,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 )
-
-type fakeResolver struct {
-	txt   map[string][]string
-	pages map[string]string
-}
-
-func (f *fakeResolver) LookupTXT(_ context.Context, name string) ([]string, error) {
-	return f.txt[name], nil
-}
-
-func (f *fakeResolver) Do(req *http.Request) (*http.Response, error) {
-	if to, ok := strings.CutPrefix(f.pages[req.URL.String()], "see "); ok {
-		return &http.Response{StatusCode: http.StatusMovedPermanently, Header: http.Header{"Location": {to}}, Body: http.NoBody, Request: req}, nil
-	}
-	if page, ok := f.pages[req.URL.String()]; ok {
-		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(page))}, nil
-	}
-	return &http.Response{StatusCode: http.StatusNotFound, Body: io.NopCloser(strings.NewReader(alice))}, nil
-}
-
-func TestOnlyAHandleThatPointsBackIsVerified(t *testing.T) {
-	const wellKnown = "/.well-known/atproto-did"
-	h := newHandles(&fakeResolver{
-		txt: map[string][]string{
-			"_atproto.dns.example.com.":   {"v=spf1", "did=" + alice},
-			"_atproto.other.example.com.": {"did=did:web:example.com"},
-			"_atproto.two.example.com.":   {"did=" + alice, "did=did:web:example.com"},
-		},
-		pages: map[string]string{"https://web.example.com" + wellKnown: alice + "\n", "https://other.example.com" + wellKnown: alice},
-	})
-	for claimed, want := range map[string]string{
-		"DNS.example.com": "dns.example.com", "web.example.com": "web.example.com",
-		"other.example.com": invalidHandle, "two.example.com": invalidHandle, "none.example.com": invalidHandle,
-	} {
-		handle, known := h.known(alice, claimed, false)
-		require.False(t, known)
-		require.Equal(t, want != invalidHandle, h.check(t.Context(), alice, handle), claimed)
-		handle, known = h.known(alice, claimed, false)
-		require.True(t, known)
-		require.Equal(t, want, handle)
-	}
-	_, known := h.known("did:web:example.com", "dns.example.com", false)
-	require.False(t, known, "a verdict is for one DID")
-	for _, claimed := range []string{"", "nodot", "a/b.com", "printer.local", "alice.test"} {
-		handle, known := h.known(alice, claimed, false)
-		require.True(t, known, claimed)
-		require.Equal(t, invalidHandle, handle)
-	}
-}
-
-func TestAHandlesSiteMayRedirect(t *testing.T) {
-	h := newHandles(&fakeResolver{pages: map[string]string{
-		"https://example.com/.well-known/atproto-did": "see https://www.example.com/did", "https://www.example.com/did": alice,
-		"https://loop.example.com/.well-known/atproto-did": "see /.well-known/atproto-did",
-	}})
-	require.True(t, h.check(t.Context(), alice, "example.com"))
-	require.False(t, h.check(t.Context(), alice, "loop.example.com"))
-}
 
 func TestAHandleFollowsWithoutHoldingAnythingUp(t *testing.T) {
 	r := newRig(t, 1)

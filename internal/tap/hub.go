@@ -154,7 +154,7 @@ func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *rendere
 		}
 		for _, c := range claims {
 			h.done.Go(func() {
-				if verified := s.handles.check(h.ctx, c.did, c.handle); h.ctx.Err() == nil {
+				if verified, _ := s.handles.Check(h.ctx, c.did, c.handle); h.ctx.Err() == nil {
 					h.queue.decide(c, verified)
 				}
 			})

@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/handles"
 	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -97,7 +98,7 @@ func startOn(t *testing.T, network *sim.Network, dir string) *Service {
 	s := New(Config{Logger: quiet})
 	node, err := engine.Start(t.Context(), engine.Config{
 		Dir: dir, Shards: 2, Relays: []string{network.RelayURL()}, PLC: network.DirectoryURL(),
-		AllowNet: []netip.Prefix{netip.MustParsePrefix(network.AllowNet())}, Logger: quiet, Register: s.Register,
+		AllowNet: []netip.Prefix{netip.MustParsePrefix(network.AllowNet())}, Logger: quiet, Register: func(n *engine.Node) { s.Register(n, handles.Config{}) },
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { node.Close() })

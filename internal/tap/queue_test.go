@@ -21,6 +21,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/handles"
 )
 
 const alice = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"
@@ -44,7 +45,7 @@ type rig struct {
 	next      []int    // by shard, the item to read
 	ends      []uint64 // by shard, the slot after its log
 	filter    collections.Filter
-	handles   *handles
+	handles   *handles.Checker
 	queue     *queue
 	renderers []*renderer
 	handled   map[int]*handled // by the queue before, if it stopped for shed events
@@ -54,7 +55,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB, shards int, filter ...string) *rig {
-	r := &rig{t: t, logs: make([][]changelog.Item, shards), ends: make([]uint64, shards), filter: filter, handles: newHandles(&fakeResolver{})}
+	r := &rig{t: t, logs: make([][]changelog.Item, shards), ends: make([]uint64, shards), filter: filter, handles: newChecker(handles.Config{})}
 	r.shard, r.logged = changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{}), changelog.Position{Log: 1, Slot: 1}
 	r.restart(make([]uint64, shards))
 	return r

@@ -9,11 +9,12 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/handles"
 )
 
 // Each event has a slot, counted from that of the item that it comes from.
 const (
-	slotUnverified = iota // the identity event with invalidHandle
+	slotUnverified = iota // the identity event with handles.None
 	slotVerified          // the one with the account's handle
 	slotOps        = changelog.HeadSlots
 )
@@ -28,7 +29,7 @@ const untracked = "untracked"
 type renderer struct {
 	shard, shards int
 	filter        collections.Filter
-	handles       *handles
+	handles       *handles.Checker
 	shift         uint64 // is added to each slot
 
 	item   uint64 // the slot of the item in hand
@@ -104,14 +105,18 @@ func (r *renderer) identity(out *page, part *changelog.Part, base uint64) {
 		return run
 	}
 	// An identity change is how an account says that its handle works now.
-	handle, known := r.handles.known(part.DID, part.Handle, part.Kind == app.Identity)
+	if part.Kind == app.Identity {
+		r.handles.Forget(part.Handle)
+	}
+	handle, _ := r.handles.Normal(part.Handle)
+	verified, known := r.handles.Recall(part.DID, part.Handle)
 	switch {
-	case known && handle != invalidHandle:
+	case verified:
 		event(slotVerified, handle)
 	case known || !part.Active:
-		event(slotUnverified, invalidHandle)
+		event(slotUnverified, handles.None)
 	default:
-		unverified := event(slotUnverified, invalidHandle)
+		unverified := event(slotUnverified, handles.None)
 		c := uncheckedHandle{did: part.DID, handle: handle, verified: event(slotVerified, handle)}
 		c.verified.state, c.verified.group = undecided, base+slotVerified
 		if part.Kind == app.Identity { // It has no other news, so the app keeps its handle meanwhile.

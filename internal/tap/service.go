@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/handles"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -32,15 +33,13 @@ type Config struct {
 	Collections collections.Filter
 	// AckTimeout is how long an event may go without an ack before it is sent again. Zero means a minute.
 	AckTimeout time.Duration
-	// Handles defaults to DNS, and HTTPS to public addresses.
-	Handles HandleResolver
-	Logger  *slog.Logger
+	Logger     *slog.Logger
 }
 
 // Service is one node's part of the channel.
 type Service struct {
 	cfg     Config
-	handles *handles
+	handles *handles.Checker
 	node    *engine.Node
 	feed    *feed.Service
 	events  *rpc.Stream[uint64]
@@ -57,12 +56,12 @@ type Service struct {
 // New returns a service. Pass its Register to the engine's configuration.
 func New(cfg Config) *Service {
 	cfg.AckTimeout, cfg.Logger = cmp.Or(cfg.AckTimeout, defaultAckTimeout), cmp.Or(cfg.Logger, slog.Default())
-	return &Service{cfg: cfg, handles: newHandles(cfg.Handles)}
+	return &Service{cfg: cfg}
 }
 
 // Register ties the service to a node that has not started yet.
-func (s *Service) Register(node *engine.Node) {
-	s.node, s.handles.userAgent = node, node.Hosts().UserAgent()
+func (s *Service) Register(node *engine.Node, lookups handles.Config) {
+	s.node, s.handles = node, newChecker(lookups)
 	s.feed = feed.NewService(node)
 	s.events = rpc.RegisterStream(node.Cluster().Calls(), "tap.events", rpc.Leader, s.serveEvents)
 	s.ack = rpc.Register(node.Cluster().Calls(), "tap.ack", rpc.Leader, s.serveAcks)
@@ -88,4 +87,5 @@ func (s *Service) Close() {
 		h.stop(errors.New("the node is stopping"))
 		h.done.Wait()
 	}
+	s.handles.Close()
 }

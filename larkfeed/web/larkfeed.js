@@ -8,7 +8,7 @@ import { api, button, byID, duration, el, fill, keepFresh, keyed, link, meter, n
  * @typedef {{likes: Count, reposts: Count}} Reactions
  * @typedef {{kind: string, did: string, uri: string, reply?: Post}} Reaction
  * @typedef {{top: Post[], topAsOf?: string, latest: Post[], hashtags: {tag: string, posts: number}[], sampled: number}} FrontPage
- * @typedef {{did: string, handle?: string, displayName?: string, description?: string, records: number, followers: Count, posts?: Post[], morePosts?: boolean}} Account
+ * @typedef {{did: string, handle?: string, handleCheck?: "verified" | "invalid" | "unchecked", displayName?: string, description?: string, records: number, followers: Count, posts?: Post[], morePosts?: boolean}} Account
  */
 
 const totals = { posts: "app.bsky.feed.post", likes: "app.bsky.feed.like", reposts: "app.bsky.feed.repost", follows: "app.bsky.graph.follow" };
@@ -237,15 +237,18 @@ async function reactionsView(uri, kind, at) {
 }
 
 /**
- * @param {string} did
+ * @param {string} name is a DID or a handle
  * @returns {Promise<Child[]>}
  */
-async function accountView(did) {
+async function accountView(name) {
   /** @type {Account} */
-  const a = await api(`/larkfeed/accounts/${encodeURIComponent(did)}`);
+  const a = await api(`/larkfeed/accounts/${encodeURIComponent(name)}`);
+  const did = a.did;
+  const handle = a.handleCheck === "verified" ? `@${a.handle}`
+    : `claims @${a.handle}, which ${a.handleCheck === "invalid" ? "is not its handle" : "could not be checked"}`;
   const profile = el("div.profile", avatar(did), el("div",
     el("h2", a.displayName || "Account"),
-    el("p.muted", el("span.mono", did), a.handle && ` · claims @${a.handle}`),
+    el("p.muted", el("span.mono", did), a.handle && ` · ${handle}`),
     el("p.text", a.description),
     el("div.reactions.muted", tally("followers", a.followers), tally("records", a.records), link(`/status/${place("repo", did)}`, "Sync state"))));
   const more = a.morePosts && el("div.more", note(`The list stops after the newest ${number(a.posts?.length ?? 0)} posts.`));

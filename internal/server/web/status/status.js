@@ -19,7 +19,7 @@ import { chart } from "./chart.js";
  * @typedef {{alerts: Alert[], now: Point, lag_unknown?: string, repos?: Counts & {records: number, kept: Kept}, hosts?: Hosts, consumers?: Consumer[],
  *   staleness: Staleness, load?: {finish_s?: number, why: string}, directory?: {summary: string},
  *   cluster: {nodes?: Member[], shards?: Shard[]}, nodes: Record<string, NodeStats>}} Status
- * @typedef {{did: string, state: string, why?: string, next?: string, next_at?: string, status?: string, host?: string,
+ * @typedef {{did: string, handle?: string, state: string, why?: string, next?: string, next_at?: string, status?: string, host?: string,
  *   rev?: string, newest?: string, records: number, buffered: number, retries: number, resyncing?: boolean, verified_at?: string}} Repo
  */
 
@@ -269,16 +269,19 @@ function describeErasure(report) {
 }
 
 /**
- * @param {string} did
+ * @param {string} name is a DID or a handle
  * @returns {Promise<Child[]>}
  */
-async function repoView(did) {
-  const path = `/v1/repos/${encodeURIComponent(did)}`;
+async function repoView(name) {
   /** @type {Repo} */
-  const r = await followOrder(path, resyncOutcome);
+  const r = await followOrder(`/v1/repos/${encodeURIComponent(name)}`, resyncOutcome);
+  const path = `/v1/repos/${encodeURIComponent(r.did)}`;
+  /** @type {{handle: string, check: string} | undefined} */
+  const claim = r.handle ? await api(`${path}/handle`) : undefined;
   /** @type {Record<string, Child>} */
   const facts = {
     State: pill(r.state, r.state === "synchronized"), Why: r.why, Next: r.next && (r.next_at ? `${r.next}, ${when(r.next_at)}` : r.next),
+    Handle: claim && `${claim.handle} (${claim.check})`,
     Account: r.status ?? "active", Host: r.host && link(place("host", r.host), r.host), Revision: r.rev, "Newest known": r.newest,
     Records: number(r.records), "Commits waiting": r.buffered > 0 && number(r.buffered), "Last verified": when(r.verified_at),
   };
@@ -294,7 +297,7 @@ async function hostView(host) {
   const query = new URLSearchParams({ host });
   /** @type {Hosts} */
   const { hosts } = await followOrder(`/v1/hosts?${query}`, (/** @type {Hosts} */ h) => !h.repairing && "Resync done: each repo has had its turn. ");
-  if (!hosts.length) return [el("p", `The mirror does not know the host ${host}. If that is a handle, give its DID instead.`)];
+  if (!hosts.length) return [el("p", `The mirror does not know the host ${host}. `, link(place("repo", host), "Look it up as a handle."))];
   const waits = order.running && ["paused", "unreachable", "blocked"].includes(hosts[0].state) && el("p", `The resync waits, since the host is ${hosts[0].state}.`);
   return [resyncBar(hosts[0].host, `/v1/hosts/resync?${query}`, `Fetch every repo of ${host} again?`), waits, el("div.scroll", hostTable(hosts))];
 }

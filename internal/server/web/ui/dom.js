@@ -207,12 +207,12 @@ export async function keepFresh(pauseMS, refresh, onStale) {
 }
 
 /**
- * Returns the repo that a DID or an at:// URI names, if the text is either.
+ * Returns the repo that a DID, a @handle or an at:// URI names, if the text is one of those.
  * @param {string} text
  * @returns {string | undefined}
  */
 export function repoOf(text) {
-  return /^did:/i.test(text) ? text : text.match(/^at:\/\/([^/?#]+)/i)?.[1];
+  return /^did:|^@[\w-]+(\.[\w-]+)+$/i.test(text) ? text : text.match(/^at:\/\/([^/?#]+)/i)?.[1];
 }
 
 /**

@@ -1,0 +1,224 @@
+// Package handles says which account a handle belongs to: the one that the handle names, in DNS or on
+// its site, if that account's DID document claims the handle too.
+//
+// The mirror holds every account's claim. A handle's word is fetched when somebody asks, and is kept only in
+// this node's memory. So nothing is stored, backed up or erased, and no work grows with the number of repos.
+package handles
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/hosts/guard"
+)
+
+// None stands for the handle of an account that has no verified one.
+const None = "handle.invalid"
+
+// Reasons why a handle is unchecked. They leave out what its servers said, since strangers see them.
+var (
+	ErrNoAnswer = errors.New("the handle's servers give no clear answer just now")
+	ErrBusy     = errors.New("the node is looking up as many handles as it may; try again shortly")
+)
+
+const (
+	lookupTimeout = 5 * time.Second
+	// mostLookups bounds those under way, or waiting for sockets.
+	mostLookups   = 1024
+	keptAnswers   = 100_000
+	keptDomains   = 4096
+	longestDID    = len("did:web:") + 253 + len("%3A65535")
+	askAgainAfter = 10 * time.Second
+)
+
+// reservedEndings never resolve in public, and must not be looked up in private.
+var reservedEndings = []string{"alt", "arpa", "example", "internal", "invalid", "local", "localhost", "onion"}
+
+// Config is a [Checker]'s settings.
+type Config struct {
+	Lookup Lookup
+	// TrustFor is how long an answer verifies a handle. One that does not is used for ten seconds at most.
+	TrustFor time.Duration
+	// Rate, if set, bounds the lookups a second. The names under one domain then get half of it, and half of the sockets.
+	Rate int
+	// TestNames admits handles that end in .test.
+	TestNames bool
+}
+
+// Checker looks handles up within a budget, and remembers their answers.
+type Checker struct {
+	cfg     Config
+	ctx     context.Context
+	stop    context.CancelFunc
+	done    sync.WaitGroup
+	sockets *semaphore.Weighted
+
+	mu      sync.Mutex
+	answers *simplelru.LRU[[sha256.Size]byte, *answer] // by the handle's hash, so that no erased name stays
+	domains *simplelru.LRU[[sha256.Size]byte, *budget]
+	all     *budget
+}
+
+// answer is a lookup's. Its other fields are set when ready is closed.
+type answer struct {
+	ready chan struct{}
+	did   string
+	err   error
+	at    time.Time
+}
+
+type budget struct {
+	pace          *rate.Limiter
+	running, most int
+}
+
+func (b *budget) hasRoom() bool { return b.running < b.most && b.pace.Allow() }
+
+// NewChecker returns a checker. Close it.
+func NewChecker(cfg Config) *Checker {
+	c := &Checker{cfg: cfg, sockets: semaphore.NewWeighted(int64(sockets))}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.answers, _ = simplelru.NewLRU[[sha256.Size]byte, *answer](keptAnswers, nil) // The sizes are positive.
+	c.domains, _ = simplelru.NewLRU[[sha256.Size]byte, *budget](keptDomains, nil)
+	c.all = c.newBudget(cfg.Rate, mostLookups)
+	return c
+}
+
+func (c *Checker) newBudget(perSecond, most int) *budget {
+	if c.cfg.Rate == 0 {
+		return &budget{pace: rate.NewLimiter(rate.Inf, 0), most: mostLookups}
+	}
+	return &budget{pace: rate.NewLimiter(rate.Limit(perSecond), 2*perSecond), most: most}
+}
+
+// Close ends the lookups.
+func (c *Checker) Close() {
+	c.mu.Lock()
+	c.stop()
+	c.mu.Unlock()
+	c.done.Wait()
+}
+
+// Normal returns a handle in lower case, or false if it could never be verified.
+func (c *Checker) Normal(text string) (string, bool) {
+	handle := strings.ToLower(text)
+	ending := handle[strings.LastIndexByte(handle, '.')+1:]
+	return handle, atp.ValidHandle(text) && !slices.Contains(reservedEndings, ending) && (ending != "test" || c.cfg.TestNames)
+}
+
+// Recall is Check if that needs no lookup.
+func (c *Checker) Recall(did, claimed string) (verified, known bool) {
+	handle, ok := c.Normal(claimed)
+	if !ok {
+		return false, true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a, found := c.answers.Get(keyOf(handle))
+	if !found || a.at.IsZero() || time.Since(a.at) >= c.lasts(a.did == did) {
+		return false, false
+	}
+	return a.did == did, true
+}
+
+// Forget has the next check of a handle look it up.
+func (c *Checker) Forget(claimed string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.answers.Remove(keyOf(strings.ToLower(claimed)))
+}
+
+// Check reports whether the handle that a DID claims points back at it. After an error the handle is unchecked.
+func (c *Checker) Check(ctx context.Context, did, claimed string) (bool, error) {
+	handle, ok := c.Normal(claimed)
+	if !ok {
+		return false, nil
+	}
+	named, err := c.named(ctx, handle, func(named string) bool { return named == did })
+	return named == did, err
+}
+
+func keyOf(name string) [sha256.Size]byte { return sha256.Sum256([]byte(name)) }
+
+func (c *Checker) lasts(verifies bool) time.Duration {
+	if verifies {
+		return c.cfg.TrustFor
+	}
+	return min(c.cfg.TrustFor, askAgainAfter)
+}
+
+// named returns the DID that a handle names, or "". A lookup outlives its callers, so one who cannot wait finds it done next time.
+func (c *Checker) named(ctx context.Context, handle string, verifies func(did string) bool) (string, error) {
+	if err := ctx.Err(); err != nil {
+		return "", err
+	}
+	c.mu.Lock()
+	a, found := c.answers.Get(keyOf(handle))
+	if !found || !a.at.IsZero() && time.Since(a.at) >= c.lasts(verifies(a.did)) {
+		a = c.startLocked(handle)
+	}
+	c.mu.Unlock()
+	if a == nil {
+		return "", ErrBusy
+	}
+	select {
+	case <-a.ready:
+		return a.did, a.err
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+}
+
+// startLocked returns nil if the budget is used up.
+func (c *Checker) startLocked(handle string) *answer {
+	labels := strings.Split(handle, ".")
+	key := keyOf(strings.Join(labels[len(labels)-2:], "."))
+	domain, found := c.domains.Get(key)
+	if !found {
+		domain = c.newBudget(c.cfg.Rate/2, sockets/guard.DialSockets/2)
+	}
+	if c.ctx.Err() != nil || !domain.hasRoom() || !c.all.hasRoom() {
+		return nil
+	}
+	a := &answer{ready: make(chan struct{})}
+	c.domains.Add(key, domain)
+	c.answers.Add(keyOf(handle), a)
+	domain.running++
+	c.all.running++
+	c.done.Go(func() {
+		did, err := c.lookUp(handle)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		domain.running--
+		c.all.running--
+		a.did, a.err, a.at = did, err, time.Now()
+		close(a.ready)
+	})
+	return a
+}
+
+func (c *Checker) lookUp(handle string) (string, error) {
+	if c.sockets.Acquire(c.ctx, guard.DialSockets) != nil {
+		return "", ErrBusy
+	}
+	defer c.sockets.Release(guard.DialSockets)
+	ctx, cancel := context.WithTimeout(c.ctx, lookupTimeout)
+	defer cancel()
+	did, err := c.cfg.Lookup(ctx, handle)
+	if err != nil {
+		return "", ErrNoAnswer
+	} else if len(did) > longestDID || !atp.ValidDID(did) {
+		return "", nil
+	}
+	return strings.Clone(did), nil
+}
