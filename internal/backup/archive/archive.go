@@ -9,6 +9,7 @@
 //	heartbeat.json                  when the last of them was running, if it keeps a schedule
 //	restored/ORDER-ORIGIN-ID.json   the heartbeat that a restored cluster first found
 //	exclusions/CLUSTER/N/ORDER.json a shard's list of exclusions
+//	listed/ORDER-ORIGIN-ID.json     when those lists were last known to be whole
 //
 // A manifest names all the parts that its restore needs, so any manifest can be deleted, and then every part that none names.
 package archive

@@ -76,3 +76,16 @@ func TestAListThatArrivesLateUndoesNoOrder(t *testing.T) {
 		require.Equal(t, want, have)
 	}
 }
+
+func TestAClaimThatArrivesLateLeavesTheListsWhole(t *testing.T) {
+	a, ctx, c := &Archive{Bucket: new(membucket.Bucket)}, t.Context(), Cluster{ID: "c", Shards: 1}
+	require.NoError(t, a.Claim(ctx, c))
+	require.NoError(t, a.PutList(ctx, c.ID, 0, 1, 1, func(last ShardList) (ShardList, error) { return last, nil }))
+	_, err := a.NoteListed(ctx, c, time.Now())
+	require.NoError(t, err)
+
+	require.NoError(t, a.putClaim(ctx, c)) // The heartbeat and the first backup also found the folder new.
+	_, at, err := a.Exclusions(ctx, c.ID)
+	require.NoError(t, err)
+	require.NotZero(t, at)
+}

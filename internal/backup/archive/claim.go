@@ -75,6 +75,8 @@ func (a *Archive) TakeOver(ctx context.Context, c Cluster) error {
 	for _, key := range keys[later:] { // No heartbeat matches, so they count as copies.
 		if err := a.putJSON(ctx, restoredDir+key[len(clustersDir):], firstLook{}); err != nil {
 			return err
+		} else if err := a.Delete(ctx, listedKey(key)); err != nil {
+			return err
 		}
 	}
 	return a.Delete(ctx, keys[later:]...)

@@ -15,7 +15,11 @@ import (
 	"github.com/larkfeed/atmirror/internal/bucket"
 )
 
-const clustersDir = "clusters/"
+const (
+	clustersDir = "clusters/"
+	// listedDir is apart from the claims, since any node may write one of those, and it may arrive at any time.
+	listedDir = "listed/"
+)
 
 // Cluster is one that writes to an archive.
 type Cluster struct {
@@ -26,14 +30,15 @@ type Cluster struct {
 	Rewound      time.Duration `json:"rewound,omitempty"` // orders a mirror's clusters
 	// HeartbeatEvery is zero unless it keeps a schedule.
 	HeartbeatEvery time.Duration `json:"heartbeatEvery,omitempty"`
-	// Since is when it first did, and ListedAt a time at which the archive had all its exclusions.
-	Since    time.Time `json:"since"`
-	ListedAt time.Time `json:"listedAt,omitzero"`
+	// Since is when it first wrote.
+	Since time.Time `json:"since"`
 }
 
 func (c *Cluster) key() string {
 	return fmt.Sprintf("%s%019d-%s-%s%s", clustersDir, c.Rewound, c.Origin, c.ID, jsonSuffix)
 }
+
+func listedKey(clusterKey string) string { return listedDir + clusterKey[len(clustersDir):] }
 
 // namesAny reports whether a key has one of some clusters as its own or as its origin.
 func namesAny(keys []string, clusters ...string) bool {
@@ -46,11 +51,14 @@ func namesAny(keys []string, clusters ...string) bool {
 // NoteListed records that the archive has had all of a cluster's exclusions as of a time. It returns when the cluster claimed it.
 func (a *Archive) NoteListed(ctx context.Context, c Cluster, at time.Time) (since time.Time, _ error) {
 	c.Since = at
-	if err := a.getJSON(ctx, c.key(), &c); err != nil && !errors.Is(err, ErrDamaged) {
+	err := a.getJSON(ctx, c.key(), &c)
+	if errors.Is(err, ErrDamaged) {
+		err = a.putJSON(ctx, c.key(), c)
+	}
+	if err != nil {
 		return time.Time{}, err
 	}
-	c.ListedAt = at.UTC()
-	return c.Since, a.putJSON(ctx, c.key(), c)
+	return c.Since, a.putJSON(ctx, listedKey(c.key()), at.UTC())
 }
 
 // List is what an operator has ruled out.
@@ -150,14 +158,17 @@ func (a *Archive) Exclusions(ctx context.Context, clusters ...string) (all List,
 	// A cluster that died before it had listed every shard adds to its predecessor's list.
 	for i := len(keys) - 1; i >= 0 && at.IsZero(); i-- {
 		var c Cluster
+		var listedAt time.Time
 		if err := a.getJSON(ctx, keys[i], &c); err != nil {
+			return all, at, err
+		} else if err := a.getJSON(ctx, listedKey(keys[i]), &listedAt); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return all, at, err
 		}
 		shards, err := a.addLists(ctx, &all, c.ID)
-		if err != nil || !c.ListedAt.IsZero() && shards < c.Shards {
+		if err != nil || !listedAt.IsZero() && shards < c.Shards {
 			return all, at, err
 		}
-		at = c.ListedAt
+		at = listedAt
 	}
 	return all, at, nil
 }
