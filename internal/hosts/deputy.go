@@ -29,6 +29,8 @@ type deputies struct {
 	ask  claim.Ask
 	send func(ctx context.Context, node uint64, reqs map[int]permit.Request) map[int]permit.Reply
 	add  func(ctx context.Context, node uint64, found map[int][]finding)
+	// force reports whether the node lists the shard's hosts.
+	force func(ctx context.Context, node uint64, shard int) bool
 }
 
 // alone is for a node that has no others.
@@ -41,7 +43,8 @@ func (s *Service) alone() deputies {
 		send: func(_ context.Context, _ uint64, reqs map[int]permit.Request) map[int]permit.Reply {
 			return s.exchangeAsDeputy(reqs)
 		},
-		add: func(ctx context.Context, _ uint64, found map[int][]finding) { s.addAsDeputy(ctx, found) },
+		add:   func(ctx context.Context, _ uint64, found map[int][]finding) { s.addAsDeputy(ctx, found) },
+		force: func(ctx context.Context, _ uint64, shard int) bool { return s.forceAsDeputy(ctx, shard) },
 	}
 }
 
@@ -56,7 +59,13 @@ func (s *Service) registerDeputies(c *cluster.Cluster) deputies {
 		s.addAsDeputy(ctx, found)
 		return struct{}{}, nil
 	})
+	force := rpc.RegisterNode(c.Calls(), "hosts.deputy.force", func(ctx context.Context, shard int) (bool, error) {
+		return s.forceAsDeputy(ctx, shard), nil
+	})
 	return deputies{
+		force: func(ctx context.Context, node uint64, shard int) bool {
+			return force.CallEach(ctx, []rpc.NodeID{rpc.NodeID(node)}, func(rpc.NodeID) int { return shard })[0].Resp
+		},
 		add: func(ctx context.Context, node uint64, found map[int][]finding) {
 			add.CallEach(ctx, []rpc.NodeID{rpc.NodeID(node)}, func(rpc.NodeID) map[int][]finding { return found })
 		},

@@ -80,3 +80,29 @@ func (s *Service) addAsDeputy(ctx context.Context, byShard map[int][]finding) {
 		}
 	}
 }
+
+// orderSweep returns once a shard's owner has noted an order to list its hosts. Until then each deputy carries it out, and again whenever given rises.
+func (s *Service) orderSweep(ctx context.Context, shard int, given func() int) error {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wg.Go(func() {
+		for told, toldOf := uint64(0), 0; syncx.Sleep(ctx, deputyInterval); {
+			_, deputy := s.claims.Leaderless(shard)
+			if count := given(); deputy == 0 || (deputy != told || count != toldOf) && s.deputies.force(ctx, deputy, shard) {
+				told, toldOf = deputy, count
+			}
+		}
+	})
+	_, err := s.force.Call(ctx, shard, "")
+	return err
+}
+
+func (s *Service) forceAsDeputy(ctx context.Context, shard int) bool {
+	o := s.seatOf(shard).deputy.Load()
+	if o != nil {
+		_, _ = o.force(ctx, "") // It has nothing to save to.
+	}
+	return o != nil
+}

@@ -58,11 +58,14 @@ func (s *Service) deliverSuspicions(ctx context.Context) {
 
 func (s *Service) tellOwner(ctx context.Context, shard int, due syncx.Signal) {
 	u := &s.suspicions
-	for due.Wait(ctx) {
+	given := func() int {
 		u.mu.Lock()
-		count := u.count
-		u.mu.Unlock()
-		if _, err := s.force.Call(ctx, shard, ""); err != nil {
+		defer u.mu.Unlock()
+		return u.count
+	}
+	for due.Wait(ctx) {
+		count := given()
+		if err := s.orderSweep(ctx, shard, given); err != nil {
 			if syncx.Sleep(ctx, suspectRetry) {
 				s.log.Warn("cannot order a sweep; trying again", "shard", shard, "err", err)
 				due.Raise()
