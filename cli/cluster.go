@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -61,12 +62,13 @@ func printNodes(t *table, s cluster.Status) {
 		}
 		t.row(n.Name, n.ID, n.State, n.Leads, n.Replicas, free, cmp.Or(n.Zone, "-"), note)
 	}
+	stopped := slices.ContainsFunc(s.Shards, func(shard cluster.ShardStatus) bool { return shard.Leader == "" })
 	for _, z := range s.Zones {
-		t.row(fmt.Sprintf("Zone %s: %d of %d nodes up. %s", z.Name, z.Up, z.Nodes, zoneRisk(z)))
+		t.row(fmt.Sprintf("Zone %s: %d of %d nodes up. %s", z.Name, z.Up, z.Nodes, zoneRisk(z, stopped)))
 	}
 }
 
-func zoneRisk(z cluster.ZoneStatus) string {
+func zoneRisk(z cluster.ZoneStatus, someStopped bool) string {
 	var harms []string
 	if z.Stops > 0 {
 		harms = append(harms, "stop "+english.Plural(z.Stops, "shard", ""))
@@ -79,6 +81,8 @@ func zoneRisk(z cluster.ZoneStatus) string {
 	}
 	if z.Up == 0 {
 		return "It is out."
+	} else if harms == nil && someStopped {
+		return "Its loss would stop no shard that still has a leader."
 	}
 	return "Its loss would " + cmp.Or(english.WordSeries(harms, "and"), "stop nothing") + "."
 }

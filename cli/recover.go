@@ -55,6 +55,8 @@ func (c *recoverCmd) Run(ctx context.Context, out io.Writer) (err error) {
 		say(true, "Shard %d is not whole: %s.", shard, r.Refilling[shard])
 	}
 	say(c.Yes || c.AcceptPartial, "Done.")
-	say(!c.Yes && !c.AcceptPartial && r.Refilling == nil, "Nothing has been changed. Make sure that the lost nodes are switched off, and add --yes.")
+	proposes := len(r.Lost)+len(r.FromCopy)+len(r.FromBackup)+len(r.FromHosts) > 0 || r.Unfinished
+	say(!c.Yes && !c.AcceptPartial && !proposes && r.Refilling == nil, "No shard needs to be recovered, and none waits for anything.")
+	say(!c.Yes && proposes, "Nothing has been changed. Make sure that the lost nodes are switched off, and add --yes.")
 	return err
 }

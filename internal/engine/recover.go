@@ -38,6 +38,8 @@ type RecoveryReport struct {
 	FromBackup []int     `json:"from_backup,omitempty"`
 	FromHosts  []int     `json:"from_hosts,omitempty"`
 	BackedUp   time.Time `json:"backed_up,omitzero"`
+	// Unfinished is set if an earlier recovery was interrupted.
+	Unfinished bool `json:"unfinished,omitempty"`
 	// Refilling says what each shard of an earlier recovery still waits for, or went on without, if there is nothing else to do.
 	Refilling map[int]string `json:"refilling,omitempty"`
 }
@@ -69,7 +71,8 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 	if err != nil {
 		return report, err
 	}
-	if !order.Confirmed && len(plan.Lost)+len(plan.Forks)+len(n.closedShards()) == 0 {
+	report.Unfinished = len(n.closedShards()) > 0
+	if !order.Confirmed && len(plan.Lost)+len(plan.Forks) == 0 && !report.Unfinished {
 		report.Refilling, err = n.refills.describe(ctx)
 		return report, err
 	}
