@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -50,7 +48,10 @@ type Reader[T any] struct {
 	// Neither has a buffer, from which a chunk could not be recalled.
 	starts, rest chan Chunk[T]
 	inside       bool
-	turns        *semaphore.Weighted
+	turns        turnQueue
+
+	// These are totals over the grants that have been read.
+	readRepos, readBytes int
 
 	// A sweep takes each shard feed that is due, and not away, through its tail. Whoever sets due raises wake.
 	due      []atomic.Bool // by shard feed
@@ -65,7 +66,7 @@ type Reader[T any] struct {
 func Read[T any](sub *Subscription, render func(shard int, items []changelog.Item) (T, error), shards ...int) *Reader[T] {
 	r := &Reader[T]{
 		sub: sub, render: render, cursor: make(Cursor, len(sub.acks.shards)),
-		starts: make(chan Chunk[T]), rest: make(chan Chunk[T]), turns: semaphore.NewWeighted(turns * pageBytes),
+		starts: make(chan Chunk[T]), rest: make(chan Chunk[T]), turns: turnQueue{free: turns * pageBytes},
 		due: make([]atomic.Bool, len(sub.feeds)), wake: syncx.NewSignal(), passOver: time.NewTicker(passOverEvery),
 	}
 	for _, l := range sub.feeds {

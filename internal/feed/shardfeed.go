@@ -34,6 +34,9 @@ const (
 	maxGrant        = 1024
 	// A grant that came to less than smallGrantBytes has waited for its turns, which a smaller one would too.
 	smallGrantBytes = 32 << 10
+	// futureBytes is about the most that a consumer is granted, in all shards, of repos that have yet to be loaded.
+	// They may all come at once, and its live changes then wait for them.
+	futureBytes = 16 << 20
 )
 
 // shardFeed is one shard of a subscription.
@@ -55,6 +58,7 @@ type shardFeed struct {
 
 	grant      uint32 // the size of the last one
 	grantedAt  time.Time
+	grantFrom  uint32        // the last load that had been read by then
 	grantBytes int           // read since then
 	granted    atomic.Uint64 // its position, which is above all others until that is known
 
@@ -107,7 +111,7 @@ func (r *Reader[T]) readPages(l *shardFeed) error {
 			return false
 		})
 		if out == r.starts {
-			r.turns.Release(int64(asked.MaxBytes))
+			r.turns.release(asked.MaxBytes)
 		}
 		switch {
 		case !taken:
@@ -128,17 +132,17 @@ func (r *Reader[T]) readPages(l *shardFeed) error {
 
 // readPage returns with a turn held, unless it carries a change on. It notes in held what the page has.
 func (r *Reader[T]) readPage(l *shardFeed, held *heldPage) (c Chunk[T], err error) {
-	ctx, turn := r.sub.ctx, int64(l.req.MaxBytes)
+	ctx, turn := r.sub.ctx, l.req.MaxBytes
 	keptTurn := func() bool { return true }
 	if l.req.Path == "" {
-		if err := r.turns.Acquire(ctx, turn); err != nil {
+		if err := r.turns.acquire(ctx, turn, l.req.From.Log); err != nil {
 			return c, err
 		}
-		keptTurn = time.AfterFunc(turnPatience, func() { r.turns.Release(turn) }).Stop
+		keptTurn = time.AfterFunc(turnPatience, func() { r.turns.release(turn) }).Stop
 	}
 	page, err := r.readChanges(l)
 	if !keptTurn() && err == nil {
-		err = r.turns.Acquire(ctx, turn)
+		err = r.turns.acquire(ctx, turn, l.req.From.Log)
 	}
 	if r.sub.history && l.req.Path != "" && errors.Is(err, changelog.ErrInterrupted) {
 		l.req.Path = "" // The next page withholds the repo.
@@ -224,14 +228,25 @@ func (l *shardFeed) nextGrant() uint32 {
 	return l.grant
 }
 
+// futureRepos is a shard's share of futureBytes.
+func (r *Reader[T]) futureRepos() uint32 {
+	repoBytes := max(r.readBytes/max(r.readRepos, 1), 1)
+	return uint32(min(futureBytes/len(r.sub.feeds)/repoBytes, maxGrant))
+}
+
 // askForRepos has a shard feed that is at the end of its log granted more, if it is running out.
 func (r *Reader[T]) askForRepos(l *shardFeed) {
 	has := l.req.From.Loads
 	if r.sub.name == "" || l.req.From.Log < l.granted.Load() || has > l.loads+l.grant/2 {
 		return
 	}
-	l.grant, l.grantedAt, l.grantBytes = min(max(l.nextGrant(), minGrant), maxGrant), time.Now(), 0
-	upTo := min(has, l.loads) + l.grant
+	from := min(has, l.loads)
+	if !l.grantedAt.IsZero() && from > l.grantFrom {
+		r.readRepos, r.readBytes = r.readRepos+int(from-l.grantFrom), r.readBytes+l.grantBytes
+	}
+	l.grant = max(min(l.nextGrant(), maxGrant, l.loads-from+r.futureRepos()), minGrant)
+	l.grantedAt, l.grantFrom, l.grantBytes = time.Now(), from, 0
+	upTo := from + l.grant
 	if len(l.req.Filter.DIDs) > 0 {
 		upTo = changelog.AllLoads // Only a few of them can be its own.
 	}
