@@ -61,3 +61,20 @@ but did not isolate it. `first-load/far-host` is new, and used 95 to 98% of 2,00
 **It also found refusals, which were [fixed later](far-host-refusals.md).** Three runs had 410, 2,193 and none, of about 120,000 requests, and the second breaks the scenario's limit. Our guess: once a host has honoured a window, the next may be spent as fast as jobs wait,
 and here up to 3,072 do. If the window is thought to open a few tens of milliseconds early, as on a machine this busy, they are all refused before the first reply. Holding a window to its mean rate until a reply has shown it would bound that. It was not tried.
 With one count for all methods, in place of two equal ones, two runs had no refusal. So the cause may also lie in telling two such counts apart.
+
+## What is read in series
+
+Two readings go page after page, and both were suspected of bounding a load of 40M repos. By arithmetic, with the real network's round trips:
+
+| Reading | Takes | Beside | Bounds the load? |
+|---|---|---|---|
+| The first listing of a host with 28M repos, at 1.8 pages a second | 4.3 hours, or 1,800 repos a second | Its 50 exports a second, which take 6.5 days and begin with the first page | No. A host would have to allow 36 times as many. |
+| That of a host with 1.1M | 10 minutes | 16 hours of exports | No |
+| The directory's 108,000 pages, at up to 0.6 s each | 18 hours, by its limit | The same 16 hours | Yes, and nothing can help |
+| The same at 1 s each | 30 hours | | **Yes** |
+
+Blocks of the export were read side by side only while four pages took under 0.75 s, so exactly the far directory was read in series. Now a block is added for as long as that does not make the reading half as long again as one alone.
+In virtual time, under the real limit, pages of 1 s took 1.81 times the floor and now take 1.05. Pages of 2 s take 1.12, because polls of the end still go alone.
+The price is that, while older entries are read, new ones wait up to 4.8 s where they waited 2.4, and up to 10 s at a far directory.
+
+The listing stays as it is. Its cursors are opaque, so a first one could only be divided by inventing some in the reference host's format.

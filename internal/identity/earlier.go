@@ -25,16 +25,17 @@ const (
 	searchTries = 5
 	// Pages can only be asked for forwards, so the log is read in blocks of about this many, and each is reversed.
 	blockPages = 4
-	// Up to maxBlocks are read at once, while that takes under promptBlocks. A directory
-	// that is far or limited is so read in series, and its end is never left unpolled for long.
+	// Up to maxBlocks are read at once, while that takes under promptBlocks, or little longer than one alone. So distance
+	// costs no allowance, and at a directory whose limit sets the pace the log's end is never left unpolled for long.
 	maxBlocks, promptBlocks = 4, 750 * time.Millisecond
 )
 
 // earlier is the state of the reading backwards.
 type earlier struct {
-	span       int64 // of the next block, in sequence numbers
-	pageLength int   // of the directory's full pages
-	blocks     int   // to read at once
+	span       int64         // of the next block, in sequence numbers
+	pageLength int           // of the directory's full pages
+	blocks     int           // to read at once
+	alone      time.Duration // that the last single one took
 	began      time.Time
 	covered    int64 // since then
 }
@@ -110,9 +111,8 @@ func (rd *reader) readEarlier(ctx context.Context) (page rawPage, err error) {
 	}
 	if err, rd.blocks = g.Wait(), 1; err != nil {
 		return page, err
-	} else if time.Since(began) < promptBlocks {
-		rd.blocks = min(2*len(blocks), maxBlocks)
 	}
+	rd.blocks = rd.nextBlocks(len(blocks), time.Since(began))
 	page.CaughtUp = true
 	span := rd.span
 	for _, b := range blocks {
@@ -127,6 +127,17 @@ func (rd *reader) readEarlier(ctx context.Context) (page rawPage, err error) {
 		rd.span = nextSpan(span, int64(len(b.entries)), int64(blockPages*cmp.Or(rd.pageLength, pageLines)))
 	}
 	return rd.mark(page), nil
+}
+
+// nextBlocks takes how long the last blocks took, and returns how many to read next.
+func (e *earlier) nextBlocks(read int, took time.Duration) int {
+	if read == 1 {
+		e.alone = took
+	}
+	if took < max(promptBlocks, e.alone*3/2) {
+		return min(read+1, maxBlocks)
+	}
+	return read - 1
 }
 
 func (rd *reader) readBlock(ctx context.Context, b *block) error {

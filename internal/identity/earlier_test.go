@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
 // longDirectory takes a second for each page, and can grow meanwhile.
@@ -29,11 +30,12 @@ type longDirectory struct {
 	page     int
 	requests int
 	delay    time.Duration
+	limit    *rate.Limiter
 	failing  func() bool
 }
 
 func newLongDirectory(page int) *longDirectory {
-	return &longDirectory{page: page, delay: time.Second, newest: map[string]int64{}, failing: func() bool { return false }}
+	return &longDirectory{page: page, delay: time.Second, limit: rate.NewLimiter(rate.Inf, 4), newest: map[string]int64{}, failing: func() bool { return false }}
 }
 
 // add logs operations for 2,000 DIDs. Each has its seq in its handle.
@@ -59,7 +61,7 @@ func seqOf(e Entry) int64 {
 }
 
 func (d *longDirectory) get(_ context.Context, target string, _ bool) (*http.Response, error) {
-	time.Sleep(d.delay)
+	time.Sleep(d.limit.Reserve().Delay() + d.delay)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	u, _ := url.Parse(target)
@@ -155,6 +157,7 @@ func TestReadingBackwardsCostsFewMoreRequests(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			d, m := newLongDirectory(200), &mirror{held: map[string]Entry{}}
 			d.add(100_000, rand.New(rand.NewPCG(1, 1)), step)
+			d.limit.SetLimit(1)
 			r := NewResolver(directory, d.get)
 			r.poll = time.Minute // The polls of the end take a tenth of this allowance, and 6% of the real one.
 			var half Progress
@@ -179,7 +182,7 @@ func TestALogThatIsRenumberedWhileItIsReadIsSplitAgain(t *testing.T) {
 		rng := rand.New(rand.NewPCG(2, 1))
 		d, m := newLongDirectory(200), &mirror{held: map[string]Entry{}}
 		d.add(12_000, rng, dense)
-		require.False(t, m.follow(t, d, 10, func(Page) {}))
+		require.False(t, m.follow(t, d, 7, func(Page) {}))
 		d = newLongDirectory(200)
 		d.add(30_000, rng, dense)
 		require.True(t, m.follow(t, d, -1, func(p Page) {
@@ -265,4 +268,36 @@ func TestAPromptDirectoryIsReadSeveralBlocksAtOnce(t *testing.T) {
 		require.Len(t, d.log, entries)
 		require.Less(t, time.Since(began), time.Duration(d.requests)*d.delay/2)
 	})
+}
+
+// The real directory allows 500 pages in five minutes.
+func TestADirectorysAllowanceIsUsedAtAnyDistance(t *testing.T) {
+	t.Parallel()
+	const spacing = 600 * time.Millisecond
+	for _, delay := range []time.Duration{300 * time.Millisecond, time.Second, 1500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newLongDirectory(20)
+			d.limit.SetLimit(rate.Every(spacing))
+			d.add(12_000, rand.New(rand.NewPCG(1, 1)), dense)
+			d.delay = delay
+			var began, last time.Time
+			var longest time.Duration
+			var entries int
+			require.Equal(t, io.EOF, NewResolver(directory, d.get).Follow(t.Context(), "", func(_ context.Context, p Page) error {
+				if !began.IsZero() {
+					entries, longest = entries+len(p.Entries), max(longest, time.Since(last))
+				} else if p.CaughtUp {
+					began = time.Now()
+				}
+				if last = time.Now(); p.CaughtUp && !p.Partial {
+					return io.EOF
+				}
+				return nil
+			}))
+			overFloor := time.Since(began).Seconds() / (float64(entries/d.page) * spacing.Seconds())
+			t.Logf("%s away: %.2f times the floor, and up to %s between pages", delay, overFloor, longest)
+			require.Less(t, overFloor, 1.1)
+			require.LessOrEqual(t, longest, max(5*time.Second, 8*delay))
+		})
+	}
 }
