@@ -19,6 +19,7 @@ const (
 // standIn is what answers for a host that lacks getRepoStatus.
 type standIn struct {
 	export   bool // it lacks getLatestCommit too
+	whole    bool // and it refuses since
 	running  int
 	at       time.Time
 	renewing bool
@@ -31,7 +32,15 @@ func (s *Service) noteStandIn(host string, export bool) {
 	if known.export != export {
 		known.running = 0
 	}
-	s.standIns.Add(host, standIn{export: export, running: known.running + 1, at: time.Now()})
+	s.standIns.Add(host, standIn{export: export, whole: known.whole, running: known.running + 1, at: time.Now()})
+}
+
+// noteWhole records whether an export that has stood in had to be asked for without since.
+func (s *Service) noteWhole(host string, whole bool) {
+	if known, ok := s.standIns.Peek(host); ok && known.whole != whole {
+		known.whole = whole
+		s.standIns.Add(host, known)
+	}
 }
 
 // StillActive is a short cut for Status, and for Exports after it, about an account that nobody has called anything but active.

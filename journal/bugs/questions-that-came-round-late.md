@@ -20,7 +20,7 @@ A host that refused nothing during its load still refuses about four questions o
 - Five seconds of web pages for everything passed for missing methods, and an export then confirmed a deactivated account. A stand-in now counts only once it has answered.
 - Each account that the stand-in called inactive was asked about again in full. With one in fifteen deactivated, a round at nine tenths of the allowance took up to 10 min 46 s. It now takes 9 minutes.
 
-**What is left.** A host with no status method that also refuses `since` costs two requests a question.
+**Later.** A host with no status method that also refuses `since` cost several requests a question, since each went on to the shard. A node now remembers that too, and it costs one.
 
 **A wrong step.** Small parts were at first also given to a limiter that refuses with 503. They are too short to learn its limit from, and it refused up to three times as many.
 
