@@ -15,7 +15,6 @@ import (
 
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/machine"
@@ -84,7 +83,7 @@ func TestRefnetADateIsFoundInAPDSsStream(t *testing.T) {
 	ref.Do(fmt.Sprint("create?account=0&n=", commits))
 	pds := firehose.HostEndpoint(ref.PDS[0], func(ctx context.Context, ws machine.WebSocket, url string) (*websocket.Conn, *http.Response, error) {
 		return ws.Open(ctx, url)
-	}, semaphore.NewWeighted(1))
+	}, &firehose.LargeFrames{Bytes: verify.MaxFrameBytes})
 
 	var frames []firehose.Place
 	require.ErrorIs(t, pds.Read(t.Context(), 0, firehose.Handler{Opened: func() {}, Frame: func(_ context.Context, h *verify.Header, _ []byte) error {

@@ -90,3 +90,9 @@ docs/internals/stream.md has the figures, of one run each, with seeds 3501 to 35
 - I took a host's highest revision for its latest. One account whose clock was three minutes fast made its dropped host seem carried, and hid a silent relay. Revisions are now capped at the present.
 - I told the budget of a stream's handshake with code of my own, which did not mark a web page as one. A parked host's page then passed for proof that its exports have a limit of their own, and a random run met two 429s.
 - I expected the relay's backlog, which is all repeats, to delay the hosts' live commits badly. After 60 s at 5,000 commits a second the worst took 1.1 s.
+
+## Large frames
+
+A node cannot hold a frame of 5 MB for each of 3,000 hosts. There were 32 places for frames over 128 KiB, and a host that dripped one lost its place after a second.
+That is a queue which moves 32 hosts a second: on the real program 40 such hosts delayed an honest one's frame by nothing, and 400 by 11 s.
+Now a frame counts for the bytes that have come, and nobody queues. When the room is full, the frame that began first is given up. To harm an honest frame, others must send 160 MB while it arrives.

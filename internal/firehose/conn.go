@@ -116,33 +116,27 @@ func (in *frameReader) next(ctx context.Context) (err error) {
 		return err
 	}
 	in.buf.Reset()
-	if in.large != nil {
-		if err := in.fill(smallFrameBytes); err != nil || in.buf.Len() < smallFrameBytes {
-			return in.pass(ctx, err)
-		}
-		if err := in.large.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer in.large.Release(1)
-		defer func() { in.buf = bytes.Buffer{} }()
-		var cancel func()
-		ctx, cancel = context.WithCancel(ctx)
-		defer cancel()
-		go in.giveWay(ctx, cancel)
+	if in.large == nil {
+		return in.pass(ctx, in.fill(verify.MaxFrameBytes+1))
 	}
-	return in.pass(ctx, in.fill(verify.MaxFrameBytes+1))
+	if err := in.fill(smallFrameBytes); err != nil || in.buf.Len() < smallFrameBytes {
+		return in.pass(ctx, err)
+	}
+	return in.finishLarge(ctx)
 }
 
-// giveWay ends a connection that is slow over a large frame while no other may begin one.
-func (in *frameReader) giveWay(ctx context.Context, cancel func()) {
-	for syncx.Sleep(ctx, in.time.progress) {
-		if !in.large.TryAcquire(1) {
-			cancel()
-			in.ws.Close()
-			return
-		}
-		in.large.Release(1)
+// finishLarge reads the rest of a host's frame, and takes room for each step.
+func (in *frameReader) finishLarge(ctx context.Context) (err error) {
+	ctx, grow, end := in.large.begin(ctx)
+	defer end()
+	defer context.AfterFunc(ctx, func() { in.ws.Close() })()
+	defer func() { in.buf = bytes.Buffer{} }()
+	for size := smallFrameBytes; err == nil && in.buf.Len() == size && size <= verify.MaxFrameBytes; {
+		size += smallFrameBytes
+		grow(smallFrameBytes)
+		err = in.fill(size)
 	}
+	return in.pass(ctx, err)
 }
 
 // fill reads the message until the buffer has so many bytes.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/machine"
@@ -24,15 +23,15 @@ type Endpoint struct {
 	time        *timing
 	pause       *pause
 	bufferBytes int
-	// large, if set, has a unit for each frame over smallFrameBytes that may be arriving at a time.
-	large *semaphore.Weighted
+	// large, if set, has the room for frames over smallFrameBytes.
+	large *LargeFrames
 }
 
 // smallFrameBytes is the most that a host's connection may hold of a frame without asking.
 const smallFrameBytes = 128 << 10
 
 // HostEndpoint is for a host's own stream, of which a node may read thousands. They share large.
-func HostEndpoint(url string, open Opener, large *semaphore.Weighted) *Endpoint {
+func HostEndpoint(url string, open Opener, large *LargeFrames) *Endpoint {
 	t := defaultTiming
 	t.tick = 500 * time.Millisecond
 	return &Endpoint{url: url, open: open, time: &t, pause: new(pause), bufferBytes: 16 << 10, large: large}

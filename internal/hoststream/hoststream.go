@@ -25,15 +25,17 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 const (
 	tick      = 250 * time.Millisecond
 	saveEvery = 2 * time.Second
-	// largeFrames is how many frames of over 128 KiB a node's hosts may be sending at a time.
-	largeFrames = 32
+	// largeFrameBytes is the room for frames of over 128 KiB that a node's hosts are sending.
+	largeFrameBytes = 32 * verify.MaxFrameBytes
 )
 
 // Config joins the service to its node.
@@ -91,7 +93,7 @@ type Saved struct {
 type Service struct {
 	Config
 	reports  chan Report
-	large    *semaphore.Weighted
+	large    *firehose.LargeFrames
 	room     *semaphore.Weighted // in units of weightOf
 	outboxes []outbox
 	tasks    sync.WaitGroup
@@ -114,7 +116,7 @@ type owner struct {
 func New(cfg Config) *Service {
 	s := &Service{
 		Config: cfg, reports: make(chan Report, 256), outboxes: make([]outbox, cfg.Shards),
-		large: semaphore.NewWeighted(largeFrames), room: semaphore.NewWeighted(max(cfg.Bytes/weightBytes, 2*maxWindow)),
+		large: &firehose.LargeFrames{Bytes: largeFrameBytes}, room: semaphore.NewWeighted(max(cfg.Bytes/weightBytes, 2*maxWindow)),
 		owners: map[int]*owner{}, streams: map[string]*stream{},
 	}
 	for i := range s.outboxes {
