@@ -96,3 +96,10 @@ docs/internals/stream.md has the figures, of one run each, with seeds 3501 to 35
 A node cannot hold a frame of 5 MB for each of 3,000 hosts. There were 32 places for frames over 128 KiB, and a host that dripped one lost its place after a second.
 That is a queue which moves 32 hosts a second: on the real program 40 such hosts delayed an honest one's frame by nothing, and 400 by 11 s.
 Now a frame counts for the bytes that have come, and nobody queues. When the room is full, the frame that began first is given up. To harm an honest frame, others must send 160 MB while it arrives.
+
+## A host that the relay brings late
+
+A sudden delay stops the flow for a while, and so opens the host's stream, which stays open while it is ahead. A relay that throttles a host falls behind slowly, and nothing stopped.
+So the age of a host's commits is a fourth sign: 3 s more than usual, eight reports running, while other hosts' in the same reports are timely. Without that last condition, a mirror that is itself behind would connect to every host.
+A slow clock gives the same sign. Its stream is then not ahead, and the age becomes the usual one. On the real program, with a delay that grew to 15 s in a minute, the worst commit took 13.6 s before and 3.1 s after, and six repairs became none.
+A host with under a commit a minute may make none while its stream is open, and then passes for one with a slow clock.

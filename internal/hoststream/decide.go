@@ -54,6 +54,7 @@ type host struct {
 	missedAt time.Time
 	misses   int // since any stream last brought a commit
 	thinning
+	late     lateness
 	endedAt  time.Time // when its stream last did
 	wasQuiet bool      // and whether it had shown nothing
 }
@@ -91,8 +92,8 @@ func (d *decider) hear(r Report, now time.Time) {
 		}
 	}
 	// A few wrong clocks must not count, and neither must one late relay beside a timely one.
-	if slices.Sort(dated); len(dated) > 0 && d.Date().Sub(dated[len(dated)*3/4].Time()) > lateAfter {
-		d.lateAt = now
+	if slices.Sort(dated); len(dated) > 0 {
+		d.noteAges(r.Relayed, dated[len(dated)*3/4], now)
 	}
 	for name, m := range r.Missed {
 		// A relay that has brought later commits of the host has only lost this one.
@@ -107,6 +108,19 @@ func (d *decider) hear(r Report, now time.Time) {
 	}
 	for _, name := range r.Replaying {
 		d.Sightings.await(name, now)
+	}
+}
+
+// noteAges takes a report's commits, and one that is typical of them.
+func (d *decider) noteAges(relayed map[string]Count, typical atp.Rev, now time.Time) {
+	date := d.Date()
+	if date.Sub(typical.Time()) > lateAfter {
+		d.lateAt = now
+	}
+	for name, c := range relayed {
+		if !atp.IsCounter(c.Newest) {
+			d.host(name).late.note(date.Sub(c.Newest.Time()), date.Sub(typical.Time()) < closeBehind, now)
+		}
 	}
 }
 
@@ -180,7 +194,7 @@ func (d *decider) wanted(now time.Time) (wanted []candidate) {
 	for name, h := range d.hosts {
 		from, isInherited := inherited[name]
 		stopped := h.heardAt.After(h.endedAt) && h.stopped(d.silence(&h.flow, now))
-		sure := outage || isInherited || h.isMissing(now) && (!h.wasQuiet || now.Sub(h.endedAt) >= retryAfter)
+		sure := outage || isInherited || h.late.isLate() || h.isMissing(now) && (!h.wasQuiet || now.Sub(h.endedAt) >= retryAfter)
 		if stopped && now.Sub(h.heardAt) < droppedAfter+leastSilence {
 			d.Sightings.await(name, now) // Its owner is connecting.
 		}
@@ -283,6 +297,7 @@ func (d *decider) tend(st *stream, now time.Time) {
 		h.endedAt = time.Time{}
 	} else if now.Sub(st.neededAt) >= endAfter || needless {
 		d.end(st, now)
+		h.late.compared(st.hasLed)
 		if h.wasQuiet = !state.fresh && st.sure.Load() && st.comparison == nil && now.Sub(d.outageAt) > retryAfter; state.fresh {
 			h.falseAlarms = 0
 		} else if !st.sure.Load() {

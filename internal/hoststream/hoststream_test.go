@@ -37,6 +37,8 @@ func (c *crowd) StreamableHosts() (names []string) {
 
 func (*crowd) Banned(string) bool { return false }
 
+func (*crowd) JustBanned(context.Context, string) bool { return false }
+
 func (*crowd) Streamable(host string) (repos int64, ok bool) {
 	_, err := fmt.Sscanf(host, "ws://%d", &repos)
 	return repos, err == nil
