@@ -1,7 +1,7 @@
 # A billion records on 24 machines
 
 The largest run had been 107M records on one node, and 4M repos on three. This is ten times the records, on 24 machines of 4 cores with 256 shards.
-[performance.md](../docs/performance.md#a-billion-records) has the figures. **No try ended with the checker's `ok`.** A run of 435M records did, after the last fix.
+[earlier-figures.md](earlier-figures.md#a-billion-records) has the figures. **No try ended with the checker's `ok`.** A run of 435M records did, after the last fix.
 
 ## The simulator
 

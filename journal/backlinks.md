@@ -24,7 +24,7 @@ Even the first design misses 25 there. An exact name of 11 bytes is stored twice
 
 ## Extremes
 
-The times are in the [manual](../docs/reference/backlinks.md#cost). A list of ten million is about twice as slow as one of ten. It came from 20,000 accounts; ten million accounts were not run.
+The times are in [earlier-figures.md](earlier-figures.md#backlinks). A list of ten million is about twice as slow as one of ten. It came from 20,000 accounts; ten million accounts were not run.
 
 The first version filled each page whatever that took. After a spammer's links are withdrawn, every read of the list would have passed over them all until a merge. A page now ends after ten bounded scans.
 A read for given accounts has only the request's deadline for that, and meets only their own deletions.

@@ -118,7 +118,7 @@ go test ./larkfeed -run xx -bench Interfaces
 | Replay of everything to a new consumer, as full JSON | 4.0 to 5.1 s: 1.0M to 1.2M records/s |
 
 The figures for the [PostgreSQL sink](../docs/reference/postgres.md), the [scrub](../docs/internals/storage.md), [snapshots](../docs/internals/replication.md), the
-[verifier](../docs/internals/verification.md) and the [host scheduler](../docs/internals/hosts.md) are on their own pages.
+[verifier](../docs/internals/verification.md) and the [host scheduler](../docs/internals/hosts.md) are in [earlier-figures.md](earlier-figures.md).
 
 ## A 2 GB repo
 
@@ -276,7 +276,7 @@ Pebble's `Compact`. Left to itself the store was within 2% of that. The Raft log
 
 ## Sixty-four nodes
 
-[operations.md](../docs/guides/cluster.md) gives the cost of coordination for 64 nodes on one machine, idle and at 1,000 commits/s.
+[earlier-figures.md](earlier-figures.md#coordination) gives the cost of coordination for 64 nodes on one machine, idle and at 1,000 commits/s.
 
 ## Scale out
 

@@ -77,7 +77,7 @@ The whole suite was run again, package by package, on five busy cores.
 | The Raft log's model test: "group 3 lacks entries 22 to 23" | **The product.** A trim copies a stalled group's entries forward. A crash left only the first copy, and a later trim deleted its original. Replay then met an entry from before all that it had, took it for a new leader's, and dropped those after it. | A start finishes such a move. It shows as entries whose places on disk are out of order. |
 | A host's finish time was a quarter or a half too short | **The product**, and the test. The count of a host's repos reached its budget once a tick, so the time could be for part of a finished listing. The test also did not wait for the listing's end. | The report takes the listing as it stands. |
 | The root package hung under the race detector | Pebble's `MemFS.CrashClone` deadlocks with `Link`, which every ingest calls. `Lock` and `ReuseForWrite` can do it too. | Tests that copy a running node's disk use `memdisk`, whose test hangs for each of the three without it. |
-| `backup --base` accepted a damaged base, or named other damage | The test flipped the file's middle byte, which was sometimes a frame's length or a part that the command [does not read](../docs/guides/cluster.md#backups-of-changes). | It flips a byte of a row that is always read. |
+| `backup --base` accepted a damaged base, or named other damage | The test flipped the file's middle byte, which was sometimes a frame's length or a part that the command [does not read](../docs/internals/backups.md#backups-of-changes). | It flips a byte of a row that is always read. |
 | A long log "gave a stale entry" | The test lost its cursor, and the new split fell among operations that it had not seen. Those come with the first block that is read backwards, one page after the check. It was seen again in 1 of 60 seeds. | Only such entries are excused, until the reading has passed them. Empty pages are now checked too. |
 | None seen | `closeSettled` trusted that a shard without its app writes nothing, but an empty one does. | It compares each log's end with what was applied. |
 

@@ -31,7 +31,7 @@ The cause of the last two is inferred: that lead moved 4 ms before the repo's fi
 ## The run
 
 It came to its end in 80 minutes, and cost about 440 core-hours. **The checker found no wrong answer, but gave no `ok`: two limits were missed.**
-[performance.md](../docs/performance.md#a-billion-records) has the figures. The build was 360c96f7 with the changes above, and so had no backlinks or rankings.
+[earlier-figures.md](earlier-figures.md#a-billion-records) has the figures. The build was 360c96f7 with the changes above, and so had no backlinks or rankings.
 
 | Miss | What is known |
 |---|---|

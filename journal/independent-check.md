@@ -639,7 +639,7 @@ That is the likely cause, but it was not proved.
 | From 94 s after the restored cluster's start | 0.8 s | 0.3 s |
 
 The faults differ from the drill's timeline: they have no clone, and add the loss of three nodes and the destroyed machine. Growing passed with the fastest machine as the first node;
-[a first node without CPU to spare](../docs/guarantees.md#p4-five-seconds-at-15000-commits-a-second) can miss 5 s. The drill itself has not been run on this build.
+[a first node without CPU to spare](../docs/guarantees.md#p4-commits-can-be-read-within-five-seconds) can miss 5 s. The drill itself has not been run on this build.
 
 # The last round
 
@@ -724,7 +724,7 @@ was served, no server refused a request, and no node ended by itself. The last c
 | Three of five lose power for 17 s; no lag is promised | 44 s | 24 s |
 | All lose power for 24 s; no lag is promised | 49 s | 31 s |
 
-**While the cluster grew, 104 commits were later than 5 s.** [The first node had no CPU to spare](../docs/guarantees.md#p4-five-seconds-at-15000-commits-a-second). All were of two repos
+**While the cluster grew, 104 commits were later than 5 s.** [The first node had no CPU to spare](../docs/guarantees.md#p4-commits-can-be-read-within-five-seconds). All were of two repos
 whose commits needed a lookup of their DID, after a migration and after a reactivation.
 **The `full` consumer got 309 changes later than 5 s**, after it had moved to the node that was cut off. The cause was not found.
 

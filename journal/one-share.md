@@ -69,7 +69,7 @@ Leads move only to a node that is not stalled itself, so a disk that all share m
 
 ## Whole runs, and what is still wrong
 
-[performance.md](../docs/performance.md#lag-in-a-burst) has the figures. Each is one run.
+[earlier-figures.md](earlier-figures.md#lag-in-a-burst) has the figures. Each is one run.
 
 **`burst/wide` gave up too much.** Its share sat near the floor for most of the bursts, with a lateness of 10 to 39 ms, where the cut had shown 2 to 9 ms and never met its share. So holding the loads back did not cure that lateness,
 and its cause was not found. The usual lag is learnt at 3,000 commits/s, and may simply be too low for 15,000. A higher floor, or giving back a cut that did not help, are untried.

@@ -21,4 +21,4 @@ The losers need no commit of their own; they are `--shards`.
 **64 nodes.** With 256 shards and Larkfeed, all on one 8-core machine with the simulator and two feed consumers (one run):
 4.3 to 4.9 cores idle, and 6.5 to 7.1 at 1,000 commits/s with a p99 of 0.40 s. The checker passed. The machine was
 nearly full, so that is the cost of coordination and not a rate. A second run, with a later build, is the one in
-`docs/guides/cluster.md`: 4.8 to 5.0 cores idle, and 6.9 to 7.2 with a p99 of 0.45 s. Neither was repeated.
+[earlier-figures.md](earlier-figures.md#coordination): 4.8 to 5.0 cores idle, and 6.9 to 7.2 with a p99 of 0.45 s. Neither was repeated.

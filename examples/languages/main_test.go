@@ -12,7 +12,7 @@ import (
 func TestTheManualQuotesThisProgram(t *testing.T) {
 	source, err := os.ReadFile("main.go")
 	require.NoError(t, err)
-	manual, err := os.ReadFile("../../docs/reference/apps.md")
+	manual, err := os.ReadFile("../../docs/tutorials/first-app.md")
 	require.NoError(t, err)
 	_, body, _ := strings.Cut(string(source), ")\n\n")
 	require.Contains(t, string(manual), "```go\n"+body+"```")

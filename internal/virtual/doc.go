@@ -6,5 +6,5 @@
 // sockets are in memory (node.go), so their power can be cut. Go's scheduler is not
 // seeded, so a seed repeats the plan and not the interleaving.
 //
-// docs/internals/scenarios.md says how to run seeds, and journal/virtual-time.md why it is built so.
+// docs/internals/testing.md says how to run seeds, and journal/virtual-time.md why it is built so.
 package virtual
