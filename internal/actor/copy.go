@@ -42,9 +42,6 @@ func (s *State) CountedUnkept(was *State, unkept int64) {
 // Emptied follows the deletion of all that was stored under the repo's ID, and gives it another.
 func (s *State) Emptied(id uint32) { s.ID, s.Copy, s.Records, s.Unkept, s.Rows = id, 0, 0, 0, 0 }
 
-// StageDrained notes that the leader has put format 1's staged app rows in place.
-func (s *State) StageDrained() { s.Stage = 0 }
-
 // Freeze makes the repo's commits wait for a large change.
 func (r *Repo) Freeze() { r.Frozen = true }
 

@@ -27,6 +27,3 @@ type InLog struct {
 	// HasStatus is set if the log was given the present status while the repo was parked, ahead of the apps.
 	HasStatus bool
 }
-
-// HadBy reports whether a consumer of format 1, with this ID as an app, was given the repo then.
-func (p InLog) HadBy(app uint32) bool { return app <= p.Had && !p.HadNot.Has(app) }

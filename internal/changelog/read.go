@@ -252,10 +252,6 @@ func (r *reader) spend(work int) {
 	r.full = r.full || r.work >= pageWork || r.size >= r.MaxBytes
 }
 
-func (r *reader) hadInFormat1(place actor.InLog) bool {
-	return r.Consumer.Own != nil && place.HadBy(r.Consumer.Own.App)
-}
-
 // takeChange deals with an entry of a repo that the consumer has been granted.
 func (r *reader) takeChange(e *Entry) error {
 	doubted := r.replacesAll() && e.part.Kind == app.Commit && e.part.Since == 0

@@ -1,12 +1,9 @@
 package changelog
 
 import (
-	"errors"
-	"fmt"
 	"sync"
 
 	"github.com/larkfeed/atmirror/internal/app"
-	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // buffer holds a page's items, if they are many.
@@ -123,44 +120,6 @@ func (r *reader) openItem(head *Part) (start, opsStart int) {
 	start = len(r.buf)
 	r.buf = head.appendHead(r.buf)
 	return start, len(r.buf)
-}
-
-// readOwnLog reads a log of format 1, whose items have passed the filter already.
-func (r *reader) readOwnLog() error {
-	own := r.Consumer.Own
-	r.full, r.Page.Path = true, ""
-	if r.Next.Own == own.Head {
-		r.Next = Position{Log: r.Consumer.Began, Slot: r.Next.NextSlot(), Named: r.Next.Named, Lineage: r.Next.Lineage, Timeline: r.Next.Timeline, Seen: r.Next.Seen}
-		return nil
-	}
-	items, err := r.view.ReadLog(own.App, r.Next.Own, r.MaxBytes, true)
-	if errors.Is(err, store.ErrLogPosition) {
-		return fmt.Errorf("%w: it is inside an item", ErrLapsed)
-	} else if err == nil && len(items) == 0 {
-		return fmt.Errorf("%w: a consumer's log ends early", store.ErrCorrupt)
-	}
-	whole := len(items)
-	for whole > 0 && items[whole-1].More {
-		whole--
-	}
-	if whole > 0 {
-		items = items[:whole]
-	} else {
-		r.Page.Path = "/" // The position alone says where to go on.
-	}
-	for _, item := range items {
-		slot := item.End - uint64(len(item.Data))
-		if r.Numbered && r.Next.Slot != 0 {
-			slots, err := slotsOf(item.Data)
-			if err != nil {
-				return err
-			}
-			slot, r.Next.Slot = r.Next.Slot, r.Next.Slot+slots
-		}
-		r.Items = append(r.Items, Item{Data: item.Data, More: item.More, Slot: slot, Shift: r.Consumer.SlotShift})
-		r.Next.Own = item.End
-	}
-	return err
 }
 
 // slotsOf returns how many an item takes.

@@ -22,12 +22,6 @@ const EmptyCursor = "empty"
 // Cursor is a consumer's place: one position for each shard.
 type Cursor []changelog.Position
 
-// isPlaceless reports whether c was given out before any shard had answered, as earlier releases did.
-func (c Cursor) isPlaceless() bool {
-	return slices.ContainsFunc(c, func(p changelog.Position) bool { return p.Asked != 0 }) &&
-		!slices.ContainsFunc(c, func(p changelog.Position) bool { return !p.IsZero() })
-}
-
 // Scope is whose cursors these are. A checksum ties a cursor's text to the
 // consumer, so that one that is cut or mixed up is refused, not followed.
 //
@@ -166,24 +160,6 @@ func (s Scope) parsePiece(text string, take func(shard int, p changelog.Position
 	return false
 }
 
-// earlierIssuer returns the mark of the cluster before a restore that gave out a cursor of format 1, or 0.
-// Its checksum began with the cluster's ID, and a mark is that much of the checksum but for its last bit.
-func (s Scope) earlierIssuer(places []byte, checksum uint32) uint32 {
-	var begun []uint32
-	if s.Former != "" {
-		begun = append(begun, sum(s.Former, nil))
-	}
-	if s.Lineage != 0 {
-		begun = append(begun, s.Lineage, s.Lineage&^1)
-	}
-	for _, crc := range begun {
-		if crc32.Update(crc, crc32.IEEETable, append([]byte("/"+s.Consumer), places...)) == checksum {
-			return crc | 1
-		}
-	}
-	return 0
-}
-
 func (s Scope) parse(raw []byte, take func(int, changelog.Position)) bool {
 	cluster, own := binary.BigEndian.Uint32(raw), changelog.ClusterMark(s.Cluster)
 	head, raw := uvarints(raw[4:], 3)
@@ -207,18 +183,6 @@ func (s Scope) parse(raw []byte, take func(int, changelog.Position)) bool {
 		take(shard, p)
 	}
 	return len(raw) == 0
-}
-
-// parseFormat1 reads the places in the consumer's own logs.
-func (s Scope) parseFormat1(raw []byte, take func(int, changelog.Position)) bool {
-	places, rest := uvarints(raw, s.Shards)
-	for shard, place := range places {
-		if place <= s.Shift {
-			return false
-		}
-		take(shard, changelog.Position{Own: place - s.Shift})
-	}
-	return len(places) == s.Shards && len(rest) == 0
 }
 
 // uvarints reads up to n numbers.

@@ -58,30 +58,6 @@ func (s *Service) Scope(name string, part Part) Scope {
 	return Scope{Cluster: s.node.ClusterID(), Former: s.node.RestoredFrom(), Consumer: name, Shards: s.node.Shards(), Part: part, Shift: s.node.LogShift()}
 }
 
-// parseCursor also knows a cursor of format 1 from before a chain of restores, for which it must ask a shard.
-func (s *Service) parseCursor(ctx context.Context, scope Scope, text string) (Cursor, error) {
-	cursor, err := scope.ParseCursor(text)
-	if err == nil || scope.Former == "" {
-		return cursor, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, deafAfter)
-	defer cancel()
-	lineages := make(chan uint32, scope.Shards)
-	for shard := range scope.Shards {
-		go func() {
-			if tail, err := s.node.TailChanges(ctx, shard, 0, 0); err == nil {
-				lineages <- changelog.Lineage(tail.Log)
-			}
-		}()
-	}
-	select {
-	case scope.Lineage = <-lineages:
-		return scope.ParseCursor(text)
-	case <-ctx.Done():
-		return nil, errors.New("no shard has answered, so the cursor cannot be judged")
-	}
-}
-
 // shared is the work that a node does once for all its subscriptions: following
 // the logs, saving acks, and watching its own health. They all end if it fails.
 type shared struct {

@@ -35,27 +35,6 @@ func (l LogLimits) Used(age time.Duration, bytes uint64) float64 {
 	return max(float64(age)/float64(max(l.Age, 1)), bySize)
 }
 
-// loadConsumers also sorts those of format 1 out of the shard's apps.
-func (l *Leader) loadConsumers() (apps []store.App, old []changelog.Format1Consumer, err error) {
-	rows, err := l.view.Apps()
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, row := range rows {
-		if !row.Consumer {
-			apps = append(apps, row)
-			continue
-		}
-		head, err := l.view.LogHead(row)
-		if err != nil {
-			return nil, nil, err
-		}
-		old = append(old, changelog.Format1Consumer{App: row, Head: head})
-	}
-	l.consumers, err = changelog.LoadConsumers(l.view, l.env.Era(l.ID()))
-	return apps, old, err
-}
-
 // UpdateConsumers runs fn, and returns its error once what it wrote has committed.
 // A refusal waits too, since only a leader that can still commit may give one.
 func (l *Leader) UpdateConsumers(ctx context.Context, fn func(changelog.Update, *changelog.Consumers) error) error {

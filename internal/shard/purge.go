@@ -1,24 +1,17 @@
 package shard
 
 import (
-	"errors"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/shard/change"
-	"github.com/larkfeed/atmirror/internal/shard/entry"
-	"github.com/larkfeed/atmirror/internal/store"
 )
 
 const (
 	// eraseEvery spaces the passes over the apps' logs, each of which serves all the purges before it.
 	eraseEvery = 10 * time.Second
-	// forgetAtOnce is how many of format 1's purges are completed side by side.
-	forgetAtOnce = 64
 )
 
 // purge deletes what is held of an account that is gone: its records, its inbox, and
@@ -80,31 +73,4 @@ func (r *repo) clearVoidInbox() error {
 	}
 	r.ClearedInbox()
 	return r.writes().ClearInbox(r.l.view, r.ID)
-}
-
-// completePurges brings the purges of format 1, which kept the handle, the ID and the private keys, up to today's.
-func (l *Leader) completePurges() error {
-	var complete bool
-	l.log.Locked(func(h *store.Header) { complete = h.PurgesComplete || h.LastRepo == 0 })
-	var purges errgroup.Group
-	purges.SetLimit(forgetAtOnce)
-	purged := func(s *actor.State) bool { return s.Rev != 0 && !s.Loaded() }
-	var err error
-	if !complete {
-		err = l.view.States("", func(did string, s *actor.State) bool {
-			if s.Status == actor.Untracked { // Format 1 had no list of them.
-				purges.Go(func() error {
-					return l.log.Commit(l.ctx, func(e *entry.Entry) { e.SetExcluded(store.Excluded{In: store.Untracked, Name: did}, true) })
-				})
-			}
-			if purged(s) {
-				purges.Go(func() error { return l.runBulk(l.ctx, l.purge(did, purged)) })
-			}
-			return l.ctx.Err() == nil
-		})
-	}
-	if err = errors.Join(err, purges.Wait(), l.ctx.Err()); err == nil {
-		l.log.Note(func(h *store.Header) { h.PurgesComplete = true })
-	}
-	return err
 }

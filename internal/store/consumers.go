@@ -77,14 +77,6 @@ type Connection struct {
 	FromAck bool
 }
 
-// OwnLog is the log that a consumer had to itself in format 1, where it was an app.
-type OwnLog struct {
-	_           struct{} `cbor:",toarray"`
-	App         uint32
-	Start, Head uint64
-	Deleted     bool
-}
-
 // Consumers returns the shard's consumers in order of ID.
 func (v View) Consumers() (all []Consumer, err error) {
 	err = v.ScanValues(v.Shard.Key(kv.TagConsumer), nil, func(_, value []byte) error {

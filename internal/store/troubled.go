@@ -24,12 +24,6 @@ func (w *Writes) moveTroubled(did string, was, is Tally) {
 	}
 }
 
-// IndexTroubled adds the row, if any, that a state of format 1 lacks. Should the
-// state have changed since it was read, the row stays although it no longer holds.
-func (w *Writes) IndexTroubled(did string, s *actor.State) {
-	w.moveTroubled(did, uncounted, tallyOf(s))
-}
-
 // Troubled returns up to n DIDs that are indexed under a condition, after a DID.
 func (v View) Troubled(t Tally, afterDID string, n int) (dids []string, err error) {
 	err = v.ScanKeys(v.Shard.troubled(t), kv.After(afterDID), func(did []byte, _ *pebble.Iterator) error {

@@ -23,8 +23,3 @@ func (r *Registry) mend(e *entry.Entry, a *Version, why string) {
 		r.config.Logger.Error("an app may have missed deletes, so its reads fail until this shard has built it again", "app", a.name, "version", a.version, "why", why)
 	})
 }
-
-// mendFormat2 stops a version that format 2 let go on.
-func (r *Registry) mendFormat2(a *Version) error {
-	return r.log.Commit(r.ctx, func(e *entry.Entry) { r.mend(e, a, "a copy was damaged when it changed") })
-}

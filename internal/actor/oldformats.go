@@ -1,6 +1,8 @@
 package actor
 
-import "strings"
+import (
+	"strings"
+)
 
 // Rows of earlier formats become evidence as they are read, and are stored so at their next change. The rows
 // that index a repo stay as they were written, so each state must give the same Wanted, WakeAt and Phase as before.
@@ -128,3 +130,9 @@ func (s *State) adoptTestimony(old OldRow) {
 		s.Takedowns += stands.by(relay)
 	}
 }
+
+// StageDrained notes that the leader has put format 1's staged app rows in place.
+func (s *State) StageDrained() { s.Stage = 0 }
+
+// HadBy reports whether a consumer of format 1, with this ID as an app, was given the repo then.
+func (p InLog) HadBy(app uint32) bool { return app <= p.Had && !p.HadNot.Has(app) }

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"math"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -41,9 +42,6 @@ func (cs *Consumers) judgeOwnOld(log store.ChangeLog, p Position) (standing, err
 	return cs.judge(log, p)
 }
 
-// isOfFormat1 is true of a position that only its own cluster can go on from, since each restore shifted them.
-func (p Position) isOfFormat1() bool { return p.Own != 0 && p.Named == 0 }
-
 // everyone is the consumer of the notice in which each leader of format 3 gave the head that it found.
 const everyone = math.MaxUint32
 
@@ -51,4 +49,27 @@ const everyone = math.MaxUint32
 // One that began "now" has its first position from another shard.
 func (r *reader) inGap(e *Entry) bool {
 	return e.form == formNotice && e.consumer == everyone && r.Consumer.ID != 0 && r.Next.Log > e.found && r.Next.Log != r.Consumer.Began
+}
+
+// watchedAfterResume is how long format 3 sent a resumed consumer each account again that came out of hiding.
+const watchedAfterResume = 72 * time.Hour
+
+// mostGranted is how many loads format 3 granted ahead of the last.
+const mostGranted = 1024
+
+// upgradeToFormat4 brings a consumer of an earlier format up to date. The caller stores it.
+func (cs *Consumers) upgradeToFormat4(u Update, c *consumer) {
+	// Until it connects, nothing says whether it takes replacements. Format 1 did not mark Tap's channel.
+	if c.Granted = u.Header.Changes.Loads + mostGranted; !c.Numbered && (c.Own == nil || c.Name != "tap") {
+		c.NeedsDeletes = c.Began
+	}
+	if c.Resumed == 0 {
+		return
+	}
+	if c.givesOutSlots() { // Format 3 made other items of some entries.
+		cs.shift(u, c, unackedSlots)
+	}
+	if TimeOf(c.ack.Position.Log).Before(TimeOf(c.Resumed).Add(watchedAfterResume)) {
+		notify(u, c.ID, turnsAgain)
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
@@ -47,4 +48,18 @@ func (v View) drainOldStage(id uint64, commit func(*Writes) error) error {
 		}
 	}
 	return nil
+}
+
+// OwnLog is the log that a consumer had to itself in format 1, where it was an app.
+type OwnLog struct {
+	_           struct{} `cbor:",toarray"`
+	App         uint32
+	Start, Head uint64
+	Deleted     bool
+}
+
+// IndexTroubled adds the row, if any, that a state of format 1 lacks. Should the
+// state have changed since it was read, the row stays although it no longer holds.
+func (w *Writes) IndexTroubled(did string, s *actor.State) {
+	w.moveTroubled(did, uncounted, tallyOf(s))
 }
