@@ -206,18 +206,18 @@ func (f *exclusionsFile) rival(cells []string, name string) string {
 	}
 	for i, cell := range cells {
 		cell = strings.TrimSpace(cell)
-		var doubt bool
+		var ambiguous bool
 		switch {
 		case i == at || i == f.statusColumn() || isStatus(cell):
 		case i < at && isDID(name):
-			doubt = f.isForNames(i) && (likeAnAccount(cell) || cellAt(f.titles, i) == "did")
+			ambiguous = f.isForNames(i) && (likeAnAccount(cell) || cellAt(f.titles, i) == "did")
 		case i < at:
-			doubt = f.isForNames(i) || likeAnAccount(cell)
+			ambiguous = f.isForNames(i) || likeAnAccount(cell)
 		case !isDID(name):
-			doubt = likeAnAccount(cellAt(cells, i)) && (f.isForNames(i) || strings.Contains(cellAt(f.titles, i), "handle") ||
+			ambiguous = likeAnAccount(cellAt(cells, i)) && (f.isForNames(i) || strings.Contains(cellAt(f.titles, i), "handle") ||
 				cellAt(f.titles, at) == "host" && (cell[0] == '@' || f.hasTitle(i, "user", "username", "who", "person", "author", "profile", "subject")))
 		}
-		if doubt && cell != "" {
+		if ambiguous && cell != "" {
 			return cell
 		}
 	}

@@ -14,9 +14,9 @@ const (
 	// MaxInboxBytes caps the frames kept for one repo. Past it they are dropped
 	// and the repo is fetched.
 	MaxInboxBytes = 64 << 20
-	// maxDoubted caps the inbox for frames whose signature failed, so that
+	// maxBadlySigned caps the inbox for frames whose signature failed, so that
 	// forgeries cannot overflow it and force a fetch.
-	maxDoubted, maxDoubtedBytes = 64, MaxInboxBytes / 4
+	maxBadlySigned, maxBadlySignedBytes = 64, MaxInboxBytes / 4
 	// laxStrikes is where the backoff starts after a commit that cannot be proven.
 	// From zero, a few seconds of sound commits would end it before the next came.
 	laxStrikes = 2
@@ -127,7 +127,7 @@ func (s *State) skips(ev *verify.Event, c verify.Commit) bool {
 // During a backoff they are checked, since only a sound one may cut it short. So
 // they are in an inbox that is filling up, so that forgeries cannot overflow it.
 func (s *State) Deferring() bool {
-	return s.Served() && s.Behind && s.Seen > s.Rev && (s.FetchAt == 0 || s.Strikes == 0) && s.InboxBytes < maxDoubtedBytes
+	return s.Served() && s.Behind && s.Seen > s.Rev && (s.FetchAt == 0 || s.Strikes == 0) && s.InboxBytes < maxBadlySignedBytes
 }
 
 // Defers reports whether a live event goes to the inbox unchecked. One that may close the gap does not.

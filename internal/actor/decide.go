@@ -20,7 +20,7 @@ type Decision struct {
 }
 
 // Decide changes nothing. Of State.Status, the last verdict, it needs only that a
-// purge is not called off, and that a hidden account keeps its status while its copy is in doubt.
+// purge is not called off, and that a hidden account keeps its status while its copy may be a thief's.
 func (r *Repo) Decide(w World) Decision { return Decision{r.verdict(w), r.request(w)} }
 
 func (r *Repo) verdict(w World) string {
@@ -37,7 +37,7 @@ func (r *Repo) verdict(w World) string {
 		return Deactivated // No lookup has confirmed the export's tombstone, or shown a recovery.
 	case r.Standing.hides():
 		return Desynchronized
-	case r.Active() || !r.copyIsInDoubt():
+	case r.Active() || !r.copyMayBeStolen():
 		return ""
 	case r.Status == Deleted:
 		return Desynchronized

@@ -65,7 +65,7 @@ func TestAThiefsCommitIsWithheldUntilTheOwnersNext(t *testing.T) {
 			}
 			tell(d, d.frames(1)[0])
 			d.inStep()
-			require.False(t, d.copyIsInDoubt())
+			require.False(t, d.copyMayBeStolen())
 		})
 	}
 }
@@ -295,7 +295,7 @@ func TestAnAccountWhoseKeyChangedWhileItWasTakenDownReturns(t *testing.T) {
 				d.end(false)
 			}
 			d.told("active")
-			require.False(t, d.copyIsInDoubt())
+			require.False(t, d.copyMayBeStolen())
 		})
 	}
 }

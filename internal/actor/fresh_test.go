@@ -138,7 +138,7 @@ func TestAMoveThatADirectoryWithoutLogsStrikesOutIsUndone(t *testing.T) {
 func TestADenialThatNothingBearsOutPurgesAfterADay(t *testing.T) {
 	g := loadedRig(t)
 	g.truth.status = Deleted
-	g.do(g.ListingDoubted)
+	g.do(g.ListingUnreliable)
 	g.run(denialLasts - time.Minute)
 	g.told(Deactivated)
 	require.Less(t, g.lookups, 4)

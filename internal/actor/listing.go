@@ -67,8 +67,8 @@ func (r *Repo) Offered(w World, c Claim) {
 	}
 }
 
-// ListingDoubted has the host asked about a repo whose row may be wrong. So the next row is no answer.
-func (r *Repo) ListingDoubted() {
+// ListingUnreliable has the host asked about a repo whose row may be wrong. So the next row is no answer.
+func (r *Repo) ListingUnreliable() {
 	if r.Loaded() && !r.Removed() && (!r.Check || r.isPolled()) {
 		r.Check, r.Heard = true, heardBadRow
 	}

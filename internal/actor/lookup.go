@@ -245,7 +245,7 @@ func (r *Repo) expire(w World) {
 func (r *Repo) badSignature(w World, from *Stored) Outcome {
 	switch {
 	case from == nil:
-		if r.askForLookup(w, lookupSpacing); r.Inbox >= maxDoubted || r.InboxBytes >= maxDoubtedBytes {
+		if r.askForLookup(w, lookupSpacing); r.Inbox >= maxBadlySigned || r.InboxBytes >= maxBadlySignedBytes {
 			return Reject
 		}
 	case from.Asked > r.Asked: // That lookup has been called off.

@@ -113,9 +113,9 @@ func (r *Repo) setHiding(order *bool, hidden bool) {
 	}
 	if *order = hidden; hidden && r.Served() && r.Said == "" && !r.Claimed && r.Standing == Unconfirmed {
 		r.Standing = Confirmed // To take the order back shows no more than was shown, until something else changes.
-	} else if r.awaitsCopy() && r.copyIsInDoubt() {
+	} else if r.awaitsCopy() && r.copyMayBeStolen() {
 		r.Review = r.Inbox > 0
-		r.explainDoubt()
+		r.explainPossibleTheft()
 		r.askHost()
 	}
 }

@@ -128,7 +128,7 @@ func TestForgeriesForceNoFetchAndFewLookups(t *testing.T) {
 	for range 200 {
 		g.truth.written++
 		g.deliver(g.truth.forgery())
-		require.LessOrEqual(t, g.Inbox, int64(maxDoubted))
+		require.LessOrEqual(t, g.Inbox, int64(maxBadlySigned))
 		g.run(20 * time.Millisecond)
 	}
 	g.run(time.Hour)

@@ -37,17 +37,17 @@ var errDisavowed = fmt.Errorf("%w", ErrNotNewer)
 
 const (
 	disavowedCopy = aboutHiding + "its copy was signed with a key that has been replaced, and its host is at an earlier revision"
-	doubtedCopy   = aboutHiding + "its copy was signed with a key that has been replaced, and its host's has yet to be fetched"
+	copyOfOldKey  = aboutHiding + "its copy was signed with a key that has been replaced, and its host's has yet to be fetched"
 )
 
-// copyIsInDoubt reports whether a hidden copy may be a thief's.
-func (r *Repo) copyIsInDoubt() bool {
+// copyMayBeStolen reports whether a hidden copy may be a thief's.
+func (r *Repo) copyMayBeStolen() bool {
 	return r.Loaded() && (r.Distrusted > r.Answered || r.Standing.hides() || r.Standing == Unconfirmed && r.copyLacks(r.Key))
 }
 
-func (r *Repo) explainDoubt() {
+func (r *Repo) explainPossibleTheft() {
 	if r.trusted() {
-		r.explain(doubtedCopy)
+		r.explain(copyOfOldKey)
 	} else {
 		r.explain(aboutDID + "must be looked up before the account is shown")
 	}
@@ -80,7 +80,7 @@ func (r *Repo) isNullifiedIn(log []Operation) bool {
 
 func (r *Repo) nullify() {
 	r.Standing = Nullified
-	r.explain(doubtedCopy)
+	r.explain(copyOfOldKey)
 	r.askHost()
 }
 
@@ -163,8 +163,8 @@ func (r *Repo) hostNames(w World, c Claim, news bool) {
 		r.Standing = Confirmed
 	case r.isAt(c) && r.Standing.hides():
 		r.Standing = Unconfirmed // It may name another by the time that the hiding ends.
-	case r.awaitsCopy() && r.copyIsInDoubt():
-		if r.explainDoubt(); news {
+	case r.awaitsCopy() && r.copyMayBeStolen():
+		if r.explainPossibleTheft(); news {
 			r.FetchAt, r.Strikes, r.Review = 0, 0, r.Inbox > 0
 			r.endFailures()
 		}
@@ -174,7 +174,7 @@ func (r *Repo) hostNames(w World, c Claim, news bool) {
 	}
 }
 
-// exportedNoLater takes an export that cannot replace a copy which is in doubt.
+// exportedNoLater takes an export that cannot replace a copy which may be a thief's.
 func (r *Repo) exportedNoLater(err error) {
 	switch {
 	case r.Standing != Disavowed && errors.Is(err, errSameRecords):

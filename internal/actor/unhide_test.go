@@ -17,7 +17,7 @@ func TestALookupEndsTheDoubtThatAStaleDocumentCaused(t *testing.T) {
 	d.logUpTo, d.document = noLog, &d.log[0].id
 	d.announce()
 	d.answer(false)
-	require.True(t, d.copyIsInDoubt())
+	require.True(t, d.copyMayBeStolen())
 	d.document = nil
 	for range 10 { // The host is not heard.
 		d.pass(time.Second)

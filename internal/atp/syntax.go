@@ -39,8 +39,8 @@ func newCharset(members string) (set charset) {
 	return set
 }
 
-// spells reports whether s is 1 to limit characters of the set.
-func (set *charset) spells(s string, limit int) bool {
+// matches reports whether s is 1 to limit characters of the set.
+func (set *charset) matches(s string, limit int) bool {
 	if s == "" || len(s) > limit {
 		return false
 	}
@@ -56,8 +56,8 @@ func (set *charset) spells(s string, limit int) bool {
 func ValidDID(s string) bool {
 	rest, ok := strings.CutPrefix(s, "did:")
 	method, id, _ := strings.Cut(rest, ":")
-	return ok && len(s) <= MaxDIDBytes && lowerChars.spells(method, MaxDIDBytes) &&
-		didChars.spells(id, MaxDIDBytes) && s[len(s)-1] != ':' && s[len(s)-1] != '%'
+	return ok && len(s) <= MaxDIDBytes && lowerChars.matches(method, MaxDIDBytes) &&
+		didChars.matches(id, MaxDIDBytes) && s[len(s)-1] != ':' && s[len(s)-1] != '%'
 }
 
 // CheckDID accepts the DIDs that can be resolved. One that is merely well formed
@@ -82,7 +82,7 @@ func ValidNSID(s string) bool {
 		return false
 	}
 	name := s[dot+1:]
-	return letterChars[s[0]] && validDomain(s[:dot]) && alnumChars.spells(name, maxLabelBytes) && letterChars[name[0]]
+	return letterChars[s[0]] && validDomain(s[:dot]) && alnumChars.matches(name, maxLabelBytes) && letterChars[name[0]]
 }
 
 // ValidHandle reports whether s has the syntax of a handle.
@@ -94,7 +94,7 @@ func ValidHandle(s string) bool {
 func validDomain(s string) bool {
 	labels := 0
 	for label := range strings.SplitSeq(s, ".") {
-		if !labelChars.spells(label, maxLabelBytes) || label[0] == '-' || label[len(label)-1] == '-' {
+		if !labelChars.matches(label, maxLabelBytes) || label[0] == '-' || label[len(label)-1] == '-' {
 			return false
 		}
 		labels++
@@ -104,7 +104,7 @@ func validDomain(s string) bool {
 
 // ValidRecordKey reports whether s has the syntax of a record key.
 func ValidRecordKey(s string) bool {
-	return recordKeyChars.spells(s, MaxRecordKeyBytes) && s != "." && s != ".."
+	return recordKeyChars.matches(s, MaxRecordKeyBytes) && s != "." && s != ".."
 }
 
 // ValidPath reports whether s is "collection/key" with both parts valid.

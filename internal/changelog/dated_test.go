@@ -48,7 +48,7 @@ func TestNoSlotIsGivenOutTwiceInAnyOrderOfRestoresAndShifts(t *testing.T) {
 				case 0:
 					m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Renumber(u, math.MaxUint64) })
 				case 1:
-					m.doubtAcks(m.tick())
+					m.notePossibleLoss(m.tick())
 				case 2:
 					m.Update(func(u changelog.Update, cs *changelog.Consumers) {
 						cs.Drop(u, "tap", math.MaxUint64)

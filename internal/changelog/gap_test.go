@@ -12,8 +12,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 )
 
-func (m *mirror) doubtAcks(at uint64) {
-	m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.DoubtAcks(u, at) })
+func (m *mirror) notePossibleLoss(at uint64) {
+	m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.NotePossibleLoss(u, at) })
 }
 
 func (m *mirror) tick() (at uint64) {
@@ -35,7 +35,7 @@ func TestAConsumerWithoutACursorIsToldOfWritesThatTheSameClusterHasLost(t *testi
 		m.Shard, c.saved.at = changelogtest.Lead(m.t, m.db, 0, m.era), changelog.Position{}
 		early, err := m.Open(changelog.Opening{Name: c.name, Sole: true})
 		require.NoError(m.t, err)
-		m.doubtAcks(trusted)
+		m.notePossibleLoss(trusted)
 		_, err = m.Read(changelog.Request{Consumer: early.Consumer, Connection: early.Connection, From: early.From})
 		require.ErrorIs(m.t, err, changelog.ErrRewound, "it came before the shard was told")
 		m.Update(func(u changelog.Update, cs *changelog.Consumers) {
@@ -58,7 +58,7 @@ func TestATrustedDiskStopsNoConsumerThatHasACursorIsResumedOrIsKnownToBeNew(t *t
 		trusted := m.tick()
 		early, err := m.Open(changelog.Opening{Name: "empty", From: changelog.Empty, Sole: true})
 		require.NoError(m.t, err)
-		m.doubtAcks(trusted)
+		m.notePossibleLoss(trusted)
 		_, err = m.Read(changelog.Request{Consumer: early.Consumer, Connection: early.Connection, FromEmpty: early.FromEmpty, From: early.From})
 		require.ErrorIs(m.t, err, changelog.ErrForked, "it came before the shard was told, and must only come again")
 		for _, from := range []changelog.Position{early.From, changelog.Empty, {}} {
@@ -71,7 +71,7 @@ func TestATrustedDiskStopsNoConsumerThatHasACursorIsResumedOrIsKnownToBeNew(t *t
 		require.NoError(m.t, placed.connect())
 		placed.catchUp()
 		m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, resumed.name) })
-		m.doubtAcks(trusted)
+		m.notePossibleLoss(trusted)
 		for _, c := range []*consumer{placed, resumed, fresh} {
 			c.saved.at = changelog.Position{}
 			require.NoError(m.t, c.connect())
@@ -93,7 +93,7 @@ func TestAConsumerThatWasCreatedInLostWritesIsRefused(t *testing.T) {
 		order := func(u changelog.Update, cs *changelog.Consumers) { cs.Drop(u, opening.Name, math.MaxUint64) }
 		m.commit(m.dids[0])
 		if m.chance(2) { // Its name is admitted, and the old disk has that.
-			m.doubtAcks(m.tick())
+			m.notePossibleLoss(m.tick())
 		}
 		m.Update(order)
 		disk := m.backup()
@@ -108,7 +108,7 @@ func TestAConsumerThatWasCreatedInLostWritesIsRefused(t *testing.T) {
 			_, err = m.Open(opening)
 			require.NoError(m.t, err)
 		}
-		m.doubtAcks(trusted)
+		m.notePossibleLoss(trusted)
 		_, err = m.Open(opening)
 		require.ErrorIs(m.t, err, changelog.ErrRewound)
 		require.True(m.t, m.listedAsRestored(opening.Name))
@@ -117,7 +117,7 @@ func TestAConsumerThatWasCreatedInLostWritesIsRefused(t *testing.T) {
 		m.Update(func(u changelog.Update, cs *changelog.Consumers) {
 			require.NoError(m.t, cs.Delete(u, m.View, opening.Name))
 		})
-		m.doubtAcks(trusted)
+		m.notePossibleLoss(trusted)
 		anew, err := m.Open(opening)
 		require.NoError(m.t, err)
 		require.Greater(m.t, anew.From.Slot, lost.From.Slot+1<<32, "its ids may have been given out")
@@ -129,7 +129,7 @@ func TestAConnectionWithoutACursorEndsWhenADiskIsTrusted(t *testing.T) {
 		opening := changelog.Opening{Name: "app", Sole: true}
 		opened, err := m.Open(opening)
 		require.NoError(m.t, err)
-		m.doubtAcks(m.tick())
+		m.notePossibleLoss(m.tick())
 		_, err = m.Read(changelog.Request{Consumer: opened.Consumer, Connection: opened.Connection, From: opened.From})
 		require.ErrorIs(m.t, err, changelog.ErrForked, "it may have a cursor by now, so it must come again")
 		require.False(m.t, m.listedAsRestored(opening.Name))

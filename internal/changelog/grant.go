@@ -56,7 +56,7 @@ func (r *reader) scan(load store.Load, at uint64) error {
 		return nil
 	case stale > allStale && p.place.Last <= stale && (had || load.Number <= r.Next.StaleLoads):
 		return r.inheritMark(load.Number, at)
-	case stale == 0 && r.Next.Doubt == 0 && p.place.Load != load.Number && !p.lost:
+	case stale == 0 && r.Next.MayHoldMore == 0 && p.place.Load != load.Number && !p.lost:
 		return nil // It was purged and loaded again, so this number has no further entries.
 	case stale == 0 && r.resumed() && !r.replacesAll():
 		return r.giveAgain(p, load.Number, at, had || load.Number <= r.Next.StaleLoads)
@@ -120,7 +120,7 @@ func (r *reader) givePast(p *past, load uint32, at uint64, replace bool) error {
 	case !mark.Withheld && !r.neverShown(p.place):
 		r.mark(store.Mark{Load: load, At: at, Withheld: true})
 	}
-	if !replace || r.neverShown(p.place) && r.Next.Doubt == 0 && !r.resumed() {
+	if !replace || r.neverShown(p.place) && r.Next.MayHoldMore == 0 && !r.resumed() {
 		return nil
 	}
 	p.head.Rev, p.head.Handle, p.head.Host = 0, "", "" // The consumer is left with nothing.

@@ -23,9 +23,9 @@ const (
 	recoveredSlots = 1 << 36
 )
 
-// DoubtAcks notes that a disk was trusted at some time. A consumer that began since may be a lost one that has come back.
+// NotePossibleLoss notes that a disk was trusted at some time. A consumer that began since may be a lost one that has come back.
 // A repeat does nothing.
-func (cs *Consumers) DoubtAcks(u Update, trusted uint64) {
+func (cs *Consumers) NotePossibleLoss(u Update, trusted uint64) {
 	if log := &u.Header.Changes; log.Trusted < trusted {
 		log.Trusted = trusted
 		cs.beginTimeline(u, log.Head)

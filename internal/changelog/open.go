@@ -170,7 +170,7 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening, standing standing
 			return from, err
 		}
 	}
-	if from.Doubt > doubtsAll && o.Replace {
+	if from.MayHoldMore > mayHoldAny && o.Replace {
 		from = afterRestore(log)
 	}
 	if from.enter(log); c.Resumed > from.Log {

@@ -22,8 +22,8 @@ type Position struct {
 	// Branch names its marks. Each recovery begins a new one, since other cursors of the consumer go on holding what
 	// they held. StaleBranch is the one that it had at Stale.
 	Branch, StaleBranch uint32
-	// Doubt is set after a restore. It may then hold something of a repo that the mirror has yet to load.
-	Doubt uint64
+	// MayHoldMore is set after a restore. It may then hold something of a repo that the mirror has yet to load.
+	MayHoldMore uint64
 	// Timeline is the log's when the position was given out.
 	Timeline uint32
 	// Seen, while it is above Log, is how far the log must reach to have the consumer's marks and row as the position needs them.
@@ -58,7 +58,7 @@ func (p Position) After(q Position) bool {
 // Append encodes p with Log as its distance from base, which is no lower. The fields that are left out were those of format 2.
 func (p Position) Append(dst []byte, base uint64) []byte {
 	fields := [positionFields]uint64{
-		0: distance(base, p.Log), 1: uint64(p.Loads), 5: p.Doubt, 6: p.Slot, 7: p.Stale, 8: uint64(p.StaleLoads), 10: uint64(p.Timeline), 11: p.Own, 12: p.Asked,
+		0: distance(base, p.Log), 1: uint64(p.Loads), 5: p.MayHoldMore, 6: p.Slot, 7: p.Stale, 8: uint64(p.StaleLoads), 10: uint64(p.Timeline), 11: p.Own, 12: p.Asked,
 		15: uint64(p.Lineage), 16: uint64(p.Branch), 17: uint64(p.StaleBranch), 18: max(p.Seen, p.Log) - p.Log,
 	}
 	if p.Named <= base {
@@ -99,7 +99,7 @@ func DecodePosition(b []byte, base uint64) (p Position, rest []byte, err error) 
 		}
 	}
 	p = Position{
-		Log: distance(base, f[0]), Loads: uint32(f[1]), Doubt: f[5], Slot: f[6], Stale: f[7], StaleLoads: uint32(f[8]),
+		Log: distance(base, f[0]), Loads: uint32(f[1]), MayHoldMore: f[5], Slot: f[6], Stale: f[7], StaleLoads: uint32(f[8]),
 		Timeline: uint32(f[10]), Own: f[11], Asked: f[12], Named: distance(base, f[13]), Lineage: uint32(f[15]),
 		Branch: uint32(f[16]), StaleBranch: uint32(f[17]),
 	}

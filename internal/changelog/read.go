@@ -79,7 +79,7 @@ func Check(log store.ChangeLog, c store.Consumer, p Position, replace bool) erro
 		return fmt.Errorf("%w: it is past the end", ErrLapsed)
 	case replace:
 		return nil
-	case p.Stale != 0 || p.Doubt != 0:
+	case p.Stale != 0 || p.MayHoldMore != 0:
 		why = "the consumer is having its repos replaced"
 	case p.lapsed(log, c):
 		why = "it is older than what is kept"
@@ -254,9 +254,9 @@ func (r *reader) spend(work int) {
 
 // takeChange deals with an entry of a repo that the consumer has been granted.
 func (r *reader) takeChange(e *Entry) error {
-	doubted := r.replacesAll() && e.part.Kind == app.Commit && e.part.Since == 0
+	mayBeHeld := r.replacesAll() && e.part.Kind == app.Commit && e.part.Since == 0
 	if r.view.Reader == nil {
-		if doubted || !e.plain() {
+		if mayBeHeld || !e.plain() {
 			return errNeedsStore
 		}
 		return r.sendEntry(e)
@@ -269,7 +269,7 @@ func (r *reader) takeChange(e *Entry) error {
 	switch withheld := mark.Withheld || r.neverShown(e.before); {
 	case err != nil:
 		return err
-	case doubted, (e.form == formErased || e.form == formUnsure) && !withheld && r.Replace:
+	case mayBeHeld, (e.form == formErased || e.form == formUnsure) && !withheld && r.Replace:
 		return r.give(load, e.At, true)
 	case r.Filter.ActiveOnly && !withheld && e.concernsHiding():
 		return r.takeHiding(e, load)
@@ -285,7 +285,7 @@ func (r *reader) takeChange(e *Entry) error {
 		return r.takeUnsent(e, r.resumed())
 	case withheld: // It may have been sent as an empty replacement, whose status must not be left standing.
 		return r.give(load, e.At, r.Replace)
-	case e.form == formLoad && !e.part.Active && r.Next.Doubt == 0:
+	case e.form == formLoad && !e.part.Active && r.Next.MayHoldMore == 0:
 		if err := r.give(load, e.At, false); err != nil { // It is withheld.
 			return err
 		}

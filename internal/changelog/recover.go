@@ -15,9 +15,9 @@ import (
 const (
 	// allStale is the Stale of a consumer of which every repo is to be replaced.
 	allStale = 1
-	// doubtsAll is the Doubt of a consumer that has had that after a restore. Format 2 put a time
+	// mayHoldAny is the MayHoldMore of a consumer that has had that after a restore. Format 2 put a time
 	// there, and replaced only the repos that it took to differ.
-	doubtsAll = 1
+	mayHoldAny = 1
 )
 
 // Empty is the position of a consumer that holds nothing, whatever it has acknowledged.
@@ -27,7 +27,7 @@ func (p Position) isEmpty() bool { return p.IsZero() && p.Stale == allStale }
 
 // recovering returns the position from which a consumer at p is sent the repos that may differ.
 func (p Position) recovering(log store.ChangeLog) Position {
-	next := Position{Log: log.Head, Branch: p.branchAt(log.Head), Doubt: p.Doubt, Slot: p.Slot, Named: log.Named, Lineage: log.Lineage, Timeline: log.Timeline}
+	next := Position{Log: log.Head, Branch: p.branchAt(log.Head), MayHoldMore: p.MayHoldMore, Slot: p.Slot, Named: log.Named, Lineage: log.Lineage, Timeline: log.Timeline}
 	switch {
 	case p.Own != 0:
 		next.Stale = allStale
@@ -46,7 +46,7 @@ func (p Position) branchAt(head uint64) uint32 {
 
 // afterRestore returns where a consumer goes on that may hold anything of any repo that the shard names.
 func afterRestore(log store.ChangeLog) Position {
-	return Position{Stale: allStale, Doubt: doubtsAll}.recovering(log)
+	return Position{Stale: allStale, MayHoldMore: mayHoldAny}.recovering(log)
 }
 
 // namedBefore returns the first Named of a shard that is new, or of an older format. It is below every position, and rises with

@@ -219,7 +219,7 @@ func (c *consumer) recoverFrom(b backup) {
 	require.ErrorIs(m.t, c.connect(), changelog.ErrRestored, "without a cursor or replace")
 	if c.saved = saved; !saved.at.IsZero() {
 		err := c.connect()
-		if saved.at.Stale+saved.at.Doubt != 0 && errors.Is(err, changelog.ErrLapsed) { // It needs replacements in any case.
+		if saved.at.Stale+saved.at.MayHoldMore != 0 && errors.Is(err, changelog.ErrLapsed) { // It needs replacements in any case.
 			err = nil
 		}
 		if err == nil || b.has(saved.given) {
@@ -339,7 +339,7 @@ func TestAConsumerThatRecoveredInFormat2HasEveryRepoReplacedOnce(t *testing.T) {
 		m.commit(did)
 		c := m.keeper()
 		c.catchUp()
-		c.saved.at.Doubt, c.saved.repos[did] = c.saved.at.Log, repo{hidden: true}
+		c.saved.at.MayHoldMore, c.saved.repos[did] = c.saved.at.Log, repo{hidden: true}
 		for range 2 {
 			require.NoError(m.t, c.connect())
 			m.settle()

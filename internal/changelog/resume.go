@@ -18,7 +18,7 @@ func (r *reader) resumed() bool { return r.Consumer.Resumed != 0 }
 func (r *reader) precedesResume(purge uint64) bool { return purge != 0 && purge < r.Consumer.Resumed }
 
 // replacesAll reports whether the consumer takes each repo in place of whatever it holds from before a restore.
-func (r *reader) replacesAll() bool { return r.Next.Doubt != 0 || r.resumed() && r.Replace }
+func (r *reader) replacesAll() bool { return r.Next.MayHoldMore != 0 || r.resumed() && r.Replace }
 
 // beginTurnsAgain deals with that notice.
 func (r *reader) beginTurnsAgain(e *Entry) error {

@@ -130,7 +130,7 @@ func TestAReaderOfNewsLapsesAtLostWrites(t *testing.T) {
 			m.recover(disk)
 		} else {
 			m.goBack(disk, m.era)
-			m.doubtAcks(m.tick())
+			m.notePossibleLoss(m.tick())
 		}
 		header, err := m.View.Header()
 		require.NoError(m.t, err)

@@ -56,8 +56,8 @@ func (c *Cluster) serveSpare(ctx context.Context, h peer.Header, node NodeID) (s
 func GiveUpDisk(ctx context.Context, cfg Config, storeDir string) error {
 	cfg.fillDefaults()
 	file, err := readNodeFile(cfg.FS, cfg.Dir)
-	doubted := errors.Is(err, ErrDamagedFile) // The peers refuse a cluster or a node that is misnamed.
-	if err != nil && !doubted {
+	fileDamaged := errors.Is(err, ErrDamagedFile) // The peers refuse a cluster or a node that is misnamed.
+	if err != nil && !fileDamaged {
 		return err
 	}
 	var note startOver
@@ -86,7 +86,7 @@ func GiveUpDisk(ctx context.Context, cfg Config, storeDir string) error {
 			return c.calls.InvokeAt(ctx, addr, peer.Header{Versions: cfg.Versions, Cluster: file.Layout.Cluster}, spareMethod, file.Node, new(struct{}))
 		})
 		if i := slices.Index(errs, nil); i >= 0 {
-			if doubted {
+			if fileDamaged {
 				note.Peers = note.Peers[i : i+1] // Another may be no address at all.
 			}
 			return note.empty(cfg.FS, cfg.Dir, storeDir)

@@ -18,17 +18,17 @@ import (
 
 // consumerCalls keep the feed's consumers.
 type consumerCalls struct {
-	openConsumer   *rpc.Method[changelog.Opening, changelog.Opened]
-	grant          *rpc.Method[grantRequest, uint64]
-	ack            *rpc.Method[[]changelog.Acked, none]
-	resume         *rpc.Method[string, none]
-	doubtAcks      *rpc.Method[uint64, none]
-	dropConsumer   *rpc.Method[dropRequest, none]
-	settle         *rpc.Method[none, none]
-	deleteConsumer *rpc.Method[dropRequest, none]
-	consumers      *rpc.Method[none, []changelog.Progress]
-	hurryErasures  *rpc.Method[[]string, none]
-	connections    *rpc.NodeMethod[none, map[string]int]
+	openConsumer     *rpc.Method[changelog.Opening, changelog.Opened]
+	grant            *rpc.Method[grantRequest, uint64]
+	ack              *rpc.Method[[]changelog.Acked, none]
+	resume           *rpc.Method[string, none]
+	notePossibleLoss *rpc.Method[uint64, none]
+	dropConsumer     *rpc.Method[dropRequest, none]
+	settle           *rpc.Method[none, none]
+	deleteConsumer   *rpc.Method[dropRequest, none]
+	consumers        *rpc.Method[none, []changelog.Progress]
+	hurryErasures    *rpc.Method[[]string, none]
+	connections      *rpc.NodeMethod[none, map[string]int]
 }
 
 type grantRequest struct {
@@ -90,8 +90,8 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 			cs.Resume(u, name)
 			return none{}, nil
 		}),
-		doubtAcks: onConsumers(n, "consumer.doubt", func(u update, cs consumers, trusted uint64) (none, error) {
-			cs.DoubtAcks(u, trusted)
+		notePossibleLoss: onConsumers(n, "consumer.doubt", func(u update, cs consumers, trusted uint64) (none, error) {
+			cs.NotePossibleLoss(u, trusted)
 			return none{}, nil
 		}),
 		settle: onOrder(n, "consumer.settle", func(ctx context.Context, l *shard.Leader, _ none, placed func()) (none, error) {

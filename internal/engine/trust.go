@@ -57,7 +57,7 @@ func (n *Node) tellOfTrust(at uint64) {
 	for shard := range n.Shards() {
 		n.wg.Go(func() {
 			for {
-				if _, err := n.calls.doubtAcks.Call(n.ctx, shard, at); err == nil || !syncx.Sleep(n.ctx, time.Second) {
+				if _, err := n.calls.notePossibleLoss.Call(n.ctx, shard, at); err == nil || !syncx.Sleep(n.ctx, time.Second) {
 					return
 				}
 			}

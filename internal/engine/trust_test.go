@@ -44,7 +44,7 @@ func TestAConsumerWhoseReadingIsRefusedAfterATrustIsListedAsRestored(t *testing.
 	w.converge()
 	opened, err := w.node.OpenConsumer(t.Context(), 0, changelog.Opening{Name: "app", Sole: true})
 	require.NoError(t, err)
-	_, err = w.node.calls.doubtAcks.Call(t.Context(), 0, opened.Connection.Opened-1)
+	_, err = w.node.calls.notePossibleLoss.Call(t.Context(), 0, opened.Connection.Opened-1)
 	require.NoError(t, err)
 	restored := func() bool {
 		all, err := w.node.Consumers(t.Context())

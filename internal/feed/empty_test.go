@@ -43,7 +43,7 @@ func TestAnEmptyCursorThatCameBeforeItsShardHeardOfATrustIsNotRefused(t *testing
 	node.shards[0].Update(func(u changelog.Update, _ *changelog.Consumers) { trusted = changelog.Tick(&u.Header.Changes, u.Now) })
 	conn := dial("c?cursor=empty")
 	hear(t, conn, len(dids))
-	node.shards[0].Update(func(u changelog.Update, cs *changelog.Consumers) { cs.DoubtAcks(u, trusted) })
+	node.shards[0].Update(func(u changelog.Update, cs *changelog.Consumers) { cs.NotePossibleLoss(u, trusted) })
 	require.Equal(t, "Unavailable", until(t, conn, func(m wireMessage) bool { return m.Error != "" }).Error)
 	heard, _ := hear(t, dial("c?cursor=empty"), len(dids))
 	require.Equal(t, dids, heard)

@@ -360,7 +360,7 @@ func (c *catchUp) tick(now time.Time) error {
 		s.emptyAt = now
 	}
 	if c.resuming && c.head > 0 {
-		c.doubtLocked()
+		c.missedEchoLocked()
 	} else if silence >= s.time.progress {
 		// Running dry is no failure, unless the live connection has seen later frames.
 		if s.drained = c.head; !s.ring.placed || c.head >= s.ring.head {
@@ -378,9 +378,9 @@ func (c *catchUp) tick(now time.Time) error {
 	return nil
 }
 
-// doubtLocked handles an echo that has not come: the relay is stuck, or has an
+// missedEchoLocked handles an echo that has not come: the relay is stuck, or has an
 // empty window, or has never reached the cursor.
-func (c *catchUp) doubtLocked() {
+func (c *catchUp) missedEchoLocked() {
 	const reason = "the relay did not replay the frame at a shard's cursor"
 	s := c.src
 	if s.ring.placed && c.head > s.ring.head {
@@ -389,8 +389,8 @@ func (c *catchUp) doubtLocked() {
 	}
 	noted := false
 	for _, sub := range c.riders {
-		if sub.doubted != sub.pos {
-			sub.doubted, noted = sub.pos, true
+		if sub.unechoed != sub.pos {
+			sub.unechoed, noted = sub.pos, true
 			sub.loseLocked()
 		}
 	}

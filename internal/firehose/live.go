@@ -17,13 +17,13 @@ type live struct {
 	tracker
 	reconnects
 	heardAt time.Time // of the last frame, or of connecting
-	// doubted is a head whose missing echo has been reported, and checked one
+	// unechoed is a head whose missing echo has been reported, and checked one
 	// whose falling successors have been checked. Each happens once, not in a loop.
-	doubted, checked atp.Seq
-	junk             junk
-	watch            slowWatch
-	refusals         refusals // belongs to run
-	hasWindow        bool     // likewise: the last probe found that cursor 0 works
+	unechoed, checked atp.Seq
+	junk              junk
+	watch             slowWatch
+	refusals          refusals // belongs to run
+	hasWindow         bool     // likewise: the last probe found that cursor 0 works
 }
 
 // junk accounts for unreadable frames. Any of them may have been a repo's last
@@ -260,8 +260,8 @@ func (l *live) tick(now time.Time) error {
 			return errAgain
 		}
 		return nil
-	case l.resuming && silence >= s.time.settle && l.doubted != l.head:
-		l.doubted = l.head
+	case l.resuming && silence >= s.time.settle && l.unechoed != l.head:
+		l.unechoed = l.head
 		l.loseLocked("the relay did not replay the frame at the cursor", l.head)
 	case !l.fellAt.IsZero() && now.Sub(l.fellAt) >= s.time.settle && l.checked != l.head:
 		l.checked = l.head

@@ -82,7 +82,7 @@ type Subscription struct {
 	reportedAt time.Time // when that was
 	movedAt    time.Time // when mode last changed, or a replay last advanced pos
 	turn       int       // the last catch-up connection that served it
-	doubted    atp.Seq   // a position whose missing echo has been reported
+	unechoed   atp.Seq   // a position whose missing echo has been reported
 	// overtaken counts how often in a row its position has expired, last at overtakenAt.
 	overtaken   int
 	overtakenAt time.Time

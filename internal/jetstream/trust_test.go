@@ -21,7 +21,7 @@ func TestAClientThatIsPastTheTimeOfATrustIsToldWhenTheShardIs(t *testing.T) {
 	f.commit(0, create(post, "early", ""))
 	require.Equal(t, "early", connected.next().Commit.RKey)
 
-	f.shards[0].Update(func(u changelog.Update, cs *changelog.Consumers) { cs.DoubtAcks(u, trusted) })
+	f.shards[0].Update(func(u changelog.Update, cs *changelog.Consumers) { cs.NotePossibleLoss(u, trusted) })
 	f.commit(0, create(post, "late", ""))
 	_, text, err := connected.ReadMessage()
 	require.ErrorContains(t, err, "CursorLapsed", "it got %s", text)

@@ -41,19 +41,19 @@ func (g *gate) await(ctx context.Context, shards iter.Seq[int]) error {
 	if memory.ClaimOf(ctx) == nil {
 		return nil
 	}
-	var doubted []int
+	var mayBeStopped []int
 	for s := range shards {
 		if !g.led(s) {
-			doubted = append(doubted, s)
+			mayBeStopped = append(mayBeStopped, s)
 		} else if _, was := g.outages.Load(s); was {
 			g.outages.Delete(s)
 		}
 	}
-	if len(doubted) == 0 {
+	if len(mayBeStopped) == 0 {
 		return nil
 	}
-	_, err := watched(ctx, g, slices.Values(doubted), func(ctx context.Context) (none, error) {
-		return none{}, forEachShard(ctx, slices.Values(doubted), g.awaitShard)
+	_, err := watched(ctx, g, slices.Values(mayBeStopped), func(ctx context.Context) (none, error) {
+		return none{}, forEachShard(ctx, slices.Values(mayBeStopped), g.awaitShard)
 	})
 	return err
 }

@@ -94,7 +94,7 @@ func (l *Leader) CountRepos(host string) (repos int64, err error) {
 
 // Recheck has a repo's host asked about it.
 func (l *Leader) Recheck(ctx context.Context, did string) error {
-	return l.each(ctx, []string{did}, func(_ int, r *repo) { r.ListingDoubted() })
+	return l.each(ctx, []string{did}, func(_ int, r *repo) { r.ListingUnreliable() })
 }
 
 var errEnough = errors.New("enough repos")

@@ -37,7 +37,7 @@ func (l *Leader) BeginRefill() *Refill {
 
 // Question has a host asked about each repo that is loaded from it.
 func (f *Refill) Question(ctx context.Context, host string) error {
-	return f.l.eachOfHost(ctx, host, func(uint32) bool { return true }, func(r *repo) { r.ListingDoubted() })
+	return f.l.eachOfHost(ctx, host, func(uint32) bool { return true }, func(r *repo) { r.ListingUnreliable() })
 }
 
 // Advance returns nil once it is past the last repo, and otherwise says what it waits for.

@@ -54,7 +54,7 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 		r.Listed(w, f.Host, row)
 	case !isStatus, ev.Active && r.Active():
 	case f.Replayed && r.Loaded():
-		r.ListingDoubted()
+		r.ListingUnreliable()
 	default:
 		r.Listed(w, f.Host, row)
 	}
