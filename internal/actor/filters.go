@@ -4,9 +4,9 @@ import "strings"
 
 // Filters says which collections a repo's copy has records of: those that pass every one of
 // some filters. Each byte is the number of a filter that the mirror has had, and the
-// last is the one that the copy was last fitted to. The empty set stands for filter 0.
+// last is the one that the copy was last filtered with. The empty set stands for filter 0.
 //
-// When the mirror's filter changes, each copy is fitted to the new one, which drops what that leaves
+// When the mirror's filter changes, each copy is refiltered with the new one, which drops what that leaves
 // out. The earlier filters stay in the set only while they keep something out, until a fetch brings it.
 type Filters string
 
@@ -35,8 +35,8 @@ func (f Filters) With(filter uint8) Filters {
 	return Only(filter)
 }
 
-// NeedsFitting reports whether the copy has yet to be fitted to a filter.
-func (s *State) NeedsFitting(filter uint8) bool {
+// NeedsRefiltering reports whether a filter has yet to be applied to the copy.
+func (s *State) NeedsRefiltering(filter uint8) bool {
 	numbers := s.Filters.Numbers()
 	return s.Loaded() && numbers[len(numbers)-1] != filter
 }
@@ -44,8 +44,8 @@ func (s *State) NeedsFitting(filter uint8) bool {
 // Lacks reports whether an active account has records that the mirror now keeps and has yet to fetch.
 func (s *State) Lacks() bool { return len(s.Filters) > 1 && s.Served() }
 
-// Fitted records the copy's new filters.
-func (r *Repo) Fitted(filters Filters) {
+// Refiltered records the copy's new filters.
+func (r *Repo) Refiltered(filters Filters) {
 	lacked := r.Lacks()
 	if r.Filters, r.ParkFailures = filters, 0; lacked && !r.Lacks() {
 		r.Review = r.Inbox > 0

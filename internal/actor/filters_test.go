@@ -15,7 +15,7 @@ func TestFiltersEndWithTheLatest(t *testing.T) {
 
 func TestARepoThatLacksRecordsIsFetchedAsBackfill(t *testing.T) {
 	g := loadedRig(t)
-	g.do(func() { g.Fitted(g.Filters.With(1)) })
+	g.do(func() { g.Refiltered(g.Filters.With(1)) })
 	class, wanted := g.Wanted()
 	require.True(t, wanted)
 	require.Equal(t, Backfill, class)

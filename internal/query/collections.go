@@ -37,12 +37,12 @@ func (k Kept) Agreed() bool { return k.agreed }
 func keptBy(shards []shardProgress) Kept {
 	k, found := Kept{agreed: true}, false
 	for _, s := range shards {
-		if h := &s.Header; h.Format != 0 && (!found || h.Fitting.Order > k.Changes) {
-			k.Collections, k.Changes, found = h.Collections, h.Fitting.Order, true
+		if h := &s.Header; h.Format != 0 && (!found || h.FilterChange.Order > k.Changes) {
+			k.Collections, k.Changes, found = h.Collections, h.FilterChange.Order, true
 		}
 	}
 	for _, s := range shards {
-		switch h, f := &s.Header, s.Header.Fitting; {
+		switch h, f := &s.Header, s.Header.FilterChange; {
 		case h.Format == 0 || f.Order != k.Changes || !slices.Equal(h.Collections, k.Collections):
 			k.agreed = false
 		case f.Scanning:
@@ -51,7 +51,7 @@ func keptBy(shards []shardProgress) Kept {
 		default:
 			k.Checked++
 		}
-		k.ToFetch += s.Header.Fitting.Lacking
+		k.ToFetch += s.Header.FilterChange.Lacking
 	}
 	k.Checked /= float64(len(shards))
 	k.Changing = k.Changes > 0 && (k.Checked < 1 || k.ToFetch > 0)

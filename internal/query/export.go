@@ -122,7 +122,7 @@ func (q *Service) writeExport(ctx context.Context, s int, did string, commit *st
 			return ErrPartial
 		}
 		return q.readCopy(v, did, func(s *actor.State) error {
-			if s.Filters != actor.Only(header.Fitting.Filter) {
+			if s.Filters != actor.Only(header.FilterChange.Filter) {
 				return ErrNotFetched
 			} else if *commit = cmp.Or(*commit, s.Commit); *commit != s.Commit {
 				return errMovedOn

@@ -64,8 +64,8 @@ func (s *Service) localCollections() collections.Filter {
 func (s *Service) storedCollections() (kept collections.Filter, stored bool) {
 	var order uint64
 	for shard := range s.cfg.Cluster.Shards() {
-		if h, err := s.local(shard).Header(); err == nil && h.Format != 0 && (!stored || h.Fitting.Order > order) {
-			kept, order, stored = h.Collections, h.Fitting.Order, true
+		if h, err := s.local(shard).Header(); err == nil && h.Format != 0 && (!stored || h.FilterChange.Order > order) {
+			kept, order, stored = h.Collections, h.FilterChange.Order, true
 		}
 	}
 	return kept, stored

@@ -16,7 +16,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// When the mirror's collections change, a pass fits each copy to the new filter. A copy that
+// When the mirror's collections change, a pass applies the new filter to each copy. A copy that
 // lacks records then joins its host's queue, and keeps to its old collections until it is fetched.
 
 // ErrTooManyFilters refuses a change that the repos' states could not name.
@@ -24,8 +24,8 @@ var ErrTooManyFilters = errors.New("a mirror can have 256 different lists of col
 
 var errDamaged = fmt.Errorf("its copy is damaged, and awaits a repair%.0w", actor.ErrVoid)
 
-// fitting is the leader's part in a change of collections.
-type fitting struct {
+// refiltering is the leader's part in a change of collections.
+type refiltering struct {
 	ordered syncx.Signal
 	since   uint64 // the apps' generation at the last change; guarded by the log's lock
 }
@@ -33,7 +33,7 @@ type fitting struct {
 // setCollections does nothing if the shard has had a later order.
 func (l *Leader) setCollections(e *entry.Entry, c Collections) error {
 	filter, order := c.Filter, c.Order
-	if order < e.Header.Fitting.Order {
+	if order < e.Header.FilterChange.Order {
 		return nil
 	}
 	all, was := l.changes.Filters()
@@ -45,33 +45,33 @@ func (l *Leader) setCollections(e *entry.Entry, c Collections) error {
 		e.PutFilters(all)
 	}
 	h := e.Header
-	if h.Fitting.Order = order; uint8(n) != was {
-		h.Collections, h.Fitting = filter, store.Fitting{Order: order, Filter: uint8(n), Scanning: true, Lacking: h.Fitting.Lacking}
+	if h.FilterChange.Order = order; uint8(n) != was {
+		h.Collections, h.FilterChange = filter, store.FilterChange{Order: order, Filter: uint8(n), Scanning: true, Lacking: h.FilterChange.Lacking}
 		l.changes.SetFilters(all, uint8(n))
-		l.fitting.since = l.apps.NextGeneration(e)
-		l.fitting.ordered.Raise()
+		l.refiltering.since = l.apps.NextGeneration(e)
+		l.refiltering.ordered.Raise()
 	}
 	return nil
 }
 
-// fitRepos makes passes over the shard until every copy has been fitted.
-func (l *Leader) fitRepos() error {
+// refilterRepos makes passes over the shard until every copy has been refiltered.
+func (l *Leader) refilterRepos() error {
 	for wait := time.Second; l.ctx.Err() == nil; {
-		var state store.Fitting
+		var state store.FilterChange
 		var since uint64
-		l.log.Locked(func(h *store.Header) { state, since = h.Fitting, l.fitting.since })
+		l.log.Locked(func(h *store.Header) { state, since = h.FilterChange, l.refiltering.since })
 		var again <-chan time.Time
 		if state.Scanning && l.apps.InHandBefore(since) {
 			again = time.After(100 * time.Millisecond) // A load may yet be published under the old filter.
 		} else if state.Scanning {
-			if err := l.fitAll(state, since); err != nil {
+			if err := l.refilterAll(state, since); err != nil {
 				return err
 			}
 			again, wait = time.After(wait), min(2*wait, visit.MaxWait)
 		}
 		select {
 		case <-again:
-		case <-l.fitting.ordered:
+		case <-l.refiltering.ordered:
 			wait = time.Second
 		case <-l.ctx.Done():
 		}
@@ -79,42 +79,42 @@ func (l *Leader) fitRepos() error {
 	return nil
 }
 
-// fitAll makes one pass, which counts for nothing if the collections change again meanwhile.
-func (l *Leader) fitAll(state store.Fitting, since uint64) error {
+// refilterAll makes one pass, which counts for nothing if the collections change again meanwhile.
+func (l *Leader) refilterAll(state store.FilterChange, since uint64) error {
 	if err := l.log.Settle(l.ctx); err != nil {
 		return err
 	}
-	note := func(fn func(*store.Fitting)) error {
+	note := func(fn func(*store.FilterChange)) error {
 		return l.log.Commit(l.ctx, func(e *entry.Entry) {
-			if l.fitting.since == since {
-				fn(&e.Header.Fitting)
+			if l.refiltering.since == since {
+				fn(&e.Header.FilterChange)
 			}
 		})
 	}
-	due := func(s *actor.State) bool { return s.NeedsFitting(state.Filter) }
+	due := func(s *actor.State) bool { return s.NeedsRefiltering(state.Filter) }
 	left, err := visit.Pass{
 		From: visit.Place{After: state.After, Scanned: state.Scanned},
 		Wanted: func() (same bool) {
-			l.log.Locked(func(*store.Header) { same = l.fitting.since == since })
+			l.log.Locked(func(*store.Header) { same = l.refiltering.since == since })
 			return same
 		},
 		Due: due,
-		Do:  func(did string) string { return l.runIfDue(l.fit(did), due) },
+		Do:  func(did string) string { return l.runIfDue(l.refilter(did), due) },
 		Progress: func(at visit.Place) error {
-			return note(func(f *store.Fitting) { f.After, f.Scanned = at.After, at.Scanned })
+			return note(func(f *store.FilterChange) { f.After, f.Scanned = at.After, at.Scanned })
 		},
 	}.Run(l.ctx, l.view)
 	if err != nil {
 		return err
 	}
-	return note(func(f *store.Fitting) {
+	return note(func(f *store.FilterChange) {
 		if f.Scanning, f.Problem = left != "", left; left == "" {
 			f.After = ""
 		}
 	})
 }
 
-func (l *Leader) fit(did string) change.Bulk {
+func (l *Leader) refilter(did string) change.Bulk {
 	return change.Bulk{
 		DID: did, Class: actor.Backfill, Urgent: true,
 		Check: func(r *actor.Repo, _ bool) error {
@@ -125,6 +125,6 @@ func (l *Leader) fit(did string) change.Bulk {
 			}
 			return nil
 		},
-		Build: func(p *change.Prepared, base *actor.State) (change.Update, error) { return p.Fit(did, base) },
+		Build: func(p *change.Prepared, base *actor.State) (change.Update, error) { return p.Refilter(did, base) },
 	}
 }

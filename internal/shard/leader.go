@@ -50,7 +50,7 @@ type Leader struct {
 	expected    expected
 	reviews     reviews
 	backlog     backlog
-	fitting     fitting
+	refiltering refiltering
 	stored      *stored
 	states      *store.StateCache
 	runner      syncx.Runner         // of the repos' queues
@@ -116,8 +116,8 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 		return nil, err
 	}
 	l.changes = &change.Shard{Log: l.log, View: l.view, Apps: l.apps, Pacer: env.Pacer, Date: env.Wall.Agreed, Spawn: l.spawn}
-	l.changes.SetFilters(filters, header.Fitting.Filter)
-	l.fitting.ordered, l.settings.changed = syncx.NewSignal(), syncx.NewSignal()
+	l.changes.SetFilters(filters, header.FilterChange.Filter)
+	l.refiltering.ordered, l.settings.changed = syncx.NewSignal(), syncx.NewSignal()
 	l.jobs = &resync.Shard{
 		Leader: port{l}, Shard: l.changes, Hosts: env.Hosts, DB: env.DB, Spool: verify.Spool{FS: env.TempFS, Dir: env.TempDir},
 		Seed: env.Seed, Stats: &env.Stats.Fetches, Logger: l.logger,
@@ -171,7 +171,7 @@ func (l *Leader) start() error {
 	close(l.running)
 	l.spawn(l.housekeep)
 	l.spawn(func() error { return l.apps.Build(port{l}) })
-	l.spawn(l.fitRepos)
+	l.spawn(l.refilterRepos)
 	l.spawn(l.foldRepos)
 	l.spawn(l.countUnkept)
 	l.spawn(l.indexTroubled)

@@ -50,7 +50,7 @@ func ReadSettings(v store.View) (Settings, error) {
 		return Settings{}, err
 	}
 	hosts, err := readHiddenHosts(v)
-	return Settings{Collections{h.Collections, h.Fitting.Order}, hosts, h.Excluded, h.RestoreListed}, err
+	return Settings{Collections{h.Collections, h.FilterChange.Order}, hosts, h.Excluded, h.RestoreListed}, err
 }
 
 // SettingsChanged is raised once an order has been applied.
@@ -63,7 +63,7 @@ func (l *Leader) OrderSettings(ctx context.Context, o SettingsOrder, placed func
 		e.Header.Excluded, e.Header.RestoreListed = cmp.Or(o.List, e.Header.Excluded), cmp.Or(o.RestoreListed, e.Header.RestoreListed)
 		l.hiddenHosts.change(e, o.Hosts)
 		if c := o.Collections; c != nil {
-			return l.setCollections(e, Collections{c.Filter, max(e.Header.Fitting.Order, c.Order) + 1})
+			return l.setCollections(e, Collections{c.Filter, max(e.Header.FilterChange.Order, c.Order) + 1})
 		}
 		return nil
 	})
@@ -88,7 +88,7 @@ func (l *Leader) FollowSettings(ctx context.Context, read func(context.Context) 
 	hosts := *l.hiddenHosts.set.Load()
 	same := maps.Equal(hosts, want.HiddenHosts)
 	l.log.Locked(func(h *store.Header) {
-		same = same && h.Excluded == want.List && h.Fitting.Order == want.Collections.Order && slices.Equal(h.Collections, want.Collections.Filter)
+		same = same && h.Excluded == want.List && h.FilterChange.Order == want.Collections.Order && slices.Equal(h.Collections, want.Collections.Filter)
 	})
 	if same {
 		return l.log.Settle(ctx)

@@ -7,13 +7,13 @@ import (
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
-// Fitting is how far a shard is with bringing its copies to the header's Collections.
-type Fitting struct {
+// FilterChange is how far a shard is with bringing its copies to the header's Collections.
+type FilterChange struct {
 	// Order counts the changes that the operator has ordered. The shard with the highest is right.
 	Order uint64 `cbor:"1,keyasint,omitempty"`
 	// Filter is the place of Collections among the shard's Filters.
 	Filter uint8 `cbor:"2,keyasint,omitempty"`
-	// Scanning is set until every copy has been fitted. Meanwhile the Scanned
+	// Scanning is set until every copy has been refiltered. Meanwhile the Scanned
 	// repos up to the DID After have been, and Problem says what keeps it.
 	Scanning bool   `cbor:"3,keyasint,omitempty"`
 	Scanned  uint32 `cbor:"4,keyasint,omitempty"`

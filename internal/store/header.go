@@ -82,8 +82,8 @@ type Header struct {
 	Excluded uint64 `cbor:"82,keyasint,omitempty"`
 	// RestoreListed, in the first shard, is the ID of the last cluster that has taken the list which its restore was given.
 	RestoreListed string `cbor:"83,keyasint,omitempty"`
-	// Fitting is the latest change of Collections.
-	Fitting Fitting `cbor:"70,keyasint,omitempty"`
+	// FilterChange is the latest change of Collections.
+	FilterChange FilterChange `cbor:"70,keyasint,omitempty"`
 }
 
 // Scope is which repos a mirror holds. Format 1 did not record it.

@@ -7,9 +7,9 @@ func (h *Header) Count(old, now *actor.State) {
 	h.Records += now.Records - old.Records
 	h.Unkept += now.Unkept - old.Unkept
 	if lacks := now.Lacks(); lacks && !old.Lacks() {
-		h.Fitting.Lacking++
+		h.FilterChange.Lacking++
 	} else if !lacks && old.Lacks() {
-		h.Fitting.Lacking--
+		h.FilterChange.Lacking--
 	}
 	h.Repos.Move(old, now)
 }

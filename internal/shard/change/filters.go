@@ -63,8 +63,8 @@ func (p *Prepared) Filters() actor.Filters { return p.after }
 // Keeps reports whether that copy has the record at a path, and not only its CID.
 func (p *Prepared) Keeps(path string) bool { return p.now.has(path) }
 
-// Fit drops the records that the mirror no longer wants from a copy, and finds out whether it lacks any.
-func (p *Prepared) Fit(did string, base *actor.State) (Update, error) {
+// Refilter drops the records that the mirror no longer wants from a copy, and finds out whether it lacks any.
+func (p *Prepared) Refilter(did string, base *actor.State) (Update, error) {
 	p.KeepWanted()
 	var drops, lacks bool
 	seen := 0
@@ -82,13 +82,13 @@ func (p *Prepared) Fit(did string, base *actor.State) (Update, error) {
 		p.keep(base.Filters.With(p.filters.wanted))
 	}
 	if !drops {
-		return func(r *actor.Repo, _ actor.World) { r.Fitted(p.after) }, nil
+		return func(r *actor.Repo, _ actor.World) { r.Refiltered(p.after) }, nil
 	}
 	copyID := p.NewID()
 	packed, err := p.drop(did, base, copyID)
 	return func(r *actor.Repo, _ actor.World) {
 		r.Packed(copyID, packed)
-		r.Fitted(p.after)
+		r.Refiltered(p.after)
 	}, err
 }
 

@@ -75,7 +75,7 @@ func NewSurvey(v store.View, ctx context.Context) (*Survey, error) {
 		}
 	}
 	// The states name their filters by number, so they mean nothing without that list.
-	if h, err := v.Header(); !damaged(err) && (h.Fitting.Order == 0 || !s.lacks(kv.TagFilters)) {
+	if h, err := v.Header(); !damaged(err) && (h.FilterChange.Order == 0 || !s.lacks(kv.TagFilters)) {
 		s.Header = &h
 	}
 	if hosts, err := v.HiddenHostNames(); !damaged(err) {
