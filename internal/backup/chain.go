@@ -129,14 +129,14 @@ func verifyFiles(files []*file) error {
 	return nil
 }
 
-func (f *file) export(shard int) (*replica.DumpReader, error) {
+func (f *file) dump(shard int) (*replica.DumpReader, error) {
 	return replica.ReadDump(newFrames(f.from(f.starts[shard])), uint16(shard))
 }
 
-func (c *Chain) exports(shard int) (dumps []*replica.DumpReader, err error) {
+func (c *Chain) dumps(shard int) (dumps []*replica.DumpReader, err error) {
 	dumps = make([]*replica.DumpReader, len(c.files))
 	for i := 0; i < len(dumps) && err == nil; i++ {
-		dumps[i], err = c.files[i].export(shard)
+		dumps[i], err = c.files[i].dump(shard)
 	}
 	return dumps, err
 }
@@ -154,9 +154,9 @@ func (c *Chain) AsBase() (*Base, error) {
 	return base, nil
 }
 
-// noteOf returns an export's first row.
-func noteOf(export io.Reader, shard int) ([]byte, error) {
-	dump, err := replica.ReadDump(export, uint16(shard))
+// noteOf returns a dump's first row.
+func noteOf(stream io.Reader, shard int) ([]byte, error) {
+	dump, err := replica.ReadDump(stream, uint16(shard))
 	if err != nil {
 		return nil, err
 	}
@@ -174,12 +174,12 @@ func (c *Chain) Extend(w io.Writer, answer io.Reader) error {
 		return errors.New("the node did not answer with the changes since the base")
 	}
 	out := newWriter(w, in.Info)
-	err = in.shards(func(shard int, export io.Reader) error {
+	err = in.shards(func(shard int, stream io.Reader) error {
 		return out.shard(func() error {
-			if err := c.extendShard(out, shard, export); err != nil {
+			if err := c.extendShard(out, shard, stream); err != nil {
 				return err
 			}
-			_, err := io.Copy(io.Discard, export) // The node may yet take it back.
+			_, err := io.Copy(io.Discard, stream) // The node may yet take it back.
 			return err
 		})
 	})
@@ -189,19 +189,19 @@ func (c *Chain) Extend(w io.Writer, answer io.Reader) error {
 	return out.finish()
 }
 
-func (c *Chain) extendShard(w io.Writer, shard int, export io.Reader) error {
-	now, err := replica.ReadDump(export, uint16(shard))
+func (c *Chain) extendShard(w io.Writer, shard int, stream io.Reader) error {
+	now, err := replica.ReadDump(stream, uint16(shard))
 	if err != nil {
 		return err
 	}
-	old, err := c.exports(shard)
+	old, err := c.dumps(shard)
 	if err != nil {
 		return fmt.Errorf("reading the base: %w", err)
 	}
 	return now.Rewrite(w, changesSince(old, now))
 }
 
-// changesSince returns the rows of now, without the small ones that a chain of exports has already.
+// changesSince returns the rows of now, without the small ones that a chain of dumps has already.
 func changesSince(old []*replica.DumpReader, now *replica.DumpReader) replica.Rows {
 	return func(write func([]byte) error) error {
 		oldRows := nextSection(old...)
@@ -223,7 +223,7 @@ func (c *Chain) WriteWhole(w io.Writer) error {
 	return (&Combination{info, slices.Repeat([]*Chain{c}, info.Shards)}).WriteWhole(w)
 }
 
-// wholeRows returns those that a chain of exports amounts to.
+// wholeRows returns those that a chain of dumps amounts to.
 func wholeRows(dumps []*replica.DumpReader) replica.Rows {
 	if len(dumps) == 1 { // It may be a salvage, which has sums to add up.
 		return dumps[0].Each

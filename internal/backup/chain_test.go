@@ -31,20 +31,20 @@ func writeSection(s section, write func([]byte) error) error {
 
 // answer is a node's backup of one shard, which is cut off once and begun again.
 func answer(t *testing.T, base *Reference, small, bulk section) *bytes.Buffer {
-	var export, file bytes.Buffer
-	require.NoError(t, new(replica.DumpReader).Rewrite(&export, func(write func([]byte) error) error {
+	var stream, file bytes.Buffer
+	require.NoError(t, new(replica.DumpReader).Rewrite(&stream, func(write func([]byte) error) error {
 		require.NoError(t, writeSection(small, write))
 		require.NoError(t, endSection(write))
 		return writeSection(bulk, write)
 	}))
 	out := newWriter(&file, Info{Cluster: "c", Shards: 1, Base: base})
-	for _, size := range []int{export.Len() / 2, export.Len()} {
+	for _, size := range []int{stream.Len() / 2, stream.Len()} {
 		require.Error(t, out.shard(func() error {
-			_, _ = out.Write(export.Bytes()[:size])
+			_, _ = out.Write(stream.Bytes()[:size])
 			return io.ErrUnexpectedEOF
 		}))
 	}
-	require.NoError(t, out.shard(func() error { _, err := out.Write(export.Bytes()); return err }))
+	require.NoError(t, out.shard(func() error { _, err := out.Write(stream.Bytes()); return err }))
 	require.NoError(t, out.finish())
 	return &file
 }
@@ -52,8 +52,8 @@ func answer(t *testing.T, base *Reference, small, bulk section) *bytes.Buffer {
 func sectionsOf(t *testing.T, whole io.Reader) (sections []section) {
 	in, err := newReader(whole)
 	require.NoError(t, err)
-	require.NoError(t, in.shards(func(_ int, export io.Reader) error {
-		dump, err := replica.ReadDump(export, 0)
+	require.NoError(t, in.shards(func(_ int, stream io.Reader) error {
+		dump, err := replica.ReadDump(stream, 0)
 		for i := 0; i < 2 && err == nil; i++ {
 			r, s := nextSection(dump), section{}
 			for r.next() {

@@ -26,7 +26,7 @@ func Combine(chains []*Chain) (*Combination, error) {
 			c.info.Began = f.Began
 		}
 		for shard := range best {
-			dump, err := f.export(shard)
+			dump, err := f.dump(shard)
 			if err != nil {
 				return nil, fmt.Errorf("%s: shard %d: %w", f.Name(), shard, err)
 			}
@@ -53,7 +53,7 @@ func (c *Combination) ShardsFrom(chain *Chain) (shards []int) {
 func (c *Combination) WriteWhole(w io.Writer) error {
 	out := newWriter(w, c.info)
 	for shard, chain := range c.from {
-		dumps, err := chain.exports(shard)
+		dumps, err := chain.dumps(shard)
 		if err == nil {
 			err = out.shard(func() error { return dumps[len(dumps)-1].Rewrite(out, wholeRows(dumps)) })
 		}

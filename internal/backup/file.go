@@ -17,7 +17,7 @@ import (
 )
 
 // A backup is a first line, and then frames: a kind, a 32-bit length and that many bytes. The info comes first.
-// Then each shard's export follows in data frames, in order, and then the index, which the first release
+// Then each shard's dump follows in data frames, in order, and then the index, which the first release
 // did not write. The last frame is the SHA-256 of all before it.
 const (
 	magic          = "atmirror backup 2\n"

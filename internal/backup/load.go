@@ -78,11 +78,11 @@ func (s *Stored) Verify(ctx context.Context) error {
 	})
 }
 
-// writeStoredShard ends the export only once every checksum has held.
+// writeStoredShard ends the dump only once every checksum has held.
 func writeStoredShard(ctx context.Context, w io.Writer, a *archive.Archive, shard int, chain archive.Chain) error {
 	all := readParts(ctx, a, chain)
 	defer all.close()
-	dumps, err := all.exports(shard)
+	dumps, err := all.dumps(shard)
 	if err != nil {
 		return err
 	}
@@ -136,10 +136,10 @@ func (req loadRequest) pipeTo(ctx context.Context, open bucket.Opener, turns *se
 	}
 	defer turns.Release(1)
 	ctx, cancel := context.WithCancel(ctx)
-	export := Piped(func(w io.Writer) error { return writeStoredShard(ctx, w, a, req.Shard, req.Chain) })
-	defer export.Close()
+	stream := Piped(func(w io.Writer) error { return writeStoredShard(ctx, w, a, req.Shard, req.Chain) })
+	defer stream.Close()
 	defer cancel()
-	return load(ctx, req.Shard, export)
+	return load(ctx, req.Shard, stream)
 }
 
 func (s *Stored) load(ctx context.Context, c *cluster.Cluster, nodes *loader, log *slog.Logger) error {

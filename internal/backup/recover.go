@@ -67,10 +67,10 @@ func (s *Source) forkHere(ctx context.Context, req forkRequest) error {
 	}
 	empty := noSurvivor(req.Shard)
 	empty.Common = req.Common
-	export, err := empty.open(ctx, shardbackup.Salvage{Survey: *empty.Survey, Now: time.Now()})
+	stream, err := empty.open(ctx, shardbackup.Salvage{Survey: *empty.Survey, Now: time.Now()})
 	if err != nil {
 		return err
 	}
-	defer export.Close()
-	return s.cluster.ForkHere(ctx, req.Shard, export)
+	defer stream.Close()
+	return s.cluster.ForkHere(ctx, req.Shard, stream)
 }

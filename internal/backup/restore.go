@@ -86,9 +86,9 @@ func (r *Restoring) Into(ctx context.Context, c *cluster.Cluster, log *slog.Logg
 	if r.stored != nil {
 		err = r.stored.load(ctx, c, r.loader, log)
 	} else {
-		err = r.r.shards(func(shard int, export io.Reader) error {
+		err = r.r.shards(func(shard int, stream io.Reader) error {
 			log.Info("restoring", "shard", shard, "of", r.info.Shards)
-			return c.Import(ctx, shard, export)
+			return c.Import(ctx, shard, stream)
 		})
 	}
 	if err == nil {

@@ -15,7 +15,7 @@ import (
 const batchBytes = 256 << 10
 
 // rows steps through one section of a shard, as a backup and its bases make it together. A section is Sets and
-// range deletions in key order, up to an empty batch or the export's end. The deletions apply to the base alone.
+// range deletions in key order, up to an empty batch or the dump's end. The deletions apply to the base alone.
 type rows struct {
 	key, value []byte // valid until the next step; the key is nil at the end
 	err        error
@@ -34,7 +34,7 @@ type change struct {
 	deletes    bool // up to value
 }
 
-// nextSection returns the rows of the section that comes next in each export, oldest first. Call next before reading.
+// nextSection returns the rows of the section that comes next in each dump, oldest first. Call next before reading.
 func nextSection(dumps ...*replica.DumpReader) (r *rows) {
 	for _, dump := range dumps {
 		r = &rows{base: r, dump: dump, usedBase: r != nil, usedOwn: true}

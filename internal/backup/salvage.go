@@ -20,15 +20,15 @@ import (
 func (s *Source) registerSalvage() {
 	calls := s.cluster.Calls()
 	s.survey = rpc.RegisterNode(calls, "backup.survey", func(ctx context.Context, shard int) (found *shardbackup.Survey, err error) {
-		// Only an export has a view of a replica that is not caught up.
-		err = s.cluster.Replicas().Export(ctx, uint16(shard), io.Discard, func(ctx context.Context, view *pebble.Snapshot) (_ replica.Rows, err error) {
+		// Only a dump has a view of a replica that is not caught up.
+		err = s.cluster.Replicas().Dump(ctx, uint16(shard), io.Discard, func(ctx context.Context, view *pebble.Snapshot) (_ replica.Rows, err error) {
 			found, err = shardbackup.NewSurvey(store.View{Shard: store.Shard(shard), Reader: view}, ctx)
 			return func(func([]byte) error) error { return nil }, err
 		})
 		return found, err
 	})
 	s.salvage = rpc.RegisterStream(calls, "backup.salvage", rpc.NamedNode, func(ctx context.Context, shard int, plan shardbackup.Salvage, w io.Writer) error {
-		return s.cluster.Replicas().Export(ctx, uint16(shard), w, func(ctx context.Context, view *pebble.Snapshot) (replica.Rows, error) {
+		return s.cluster.Replicas().Dump(ctx, uint16(shard), w, func(ctx context.Context, view *pebble.Snapshot) (replica.Rows, error) {
 			return func(write func([]byte) error) error {
 				return plan.Write(ctx, store.View{Shard: store.Shard(shard), Reader: view}, chunksOf(ctx, view), write)
 			}, nil

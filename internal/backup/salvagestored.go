@@ -35,13 +35,13 @@ func StoreSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (_
 	m := &archive.Manifest{Begun: archive.Begun{Cluster: in.Cluster, Began: in.Began}, Origin: in.Origin, Apps: in.Apps, Rewound: in.Rewound, Shards: make([]archive.Chain, in.Shards)}
 	if err = look(); err == nil {
 		id := max(archive.IDAt(in.Began), newest.ID.Next())
-		err = in.shards(func(shard int, export io.Reader) error {
-			dump, err := replica.ReadDump(export, uint16(shard))
+		err = in.shards(func(shard int, stream io.Reader) error {
+			dump, err := replica.ReadDump(stream, uint16(shard))
 			if err != nil || !adds(shard, dump.Applied()) {
 				return err
 			}
 			m.Shards[shard] = archive.Chain{{Dir: archive.NewDir(shard, id), Began: in.Began, Applied: dump.Applied(), DataFormat: in.DataFormat}}
-			return writePart(ctx, a, m.Shards[shard], dump, export)
+			return writePart(ctx, a, m.Shards[shard], dump, stream)
 		})
 	}
 	if before := old.Cluster; err == nil {

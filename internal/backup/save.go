@@ -153,7 +153,7 @@ func (s *Source) uploadAll(ctx context.Context, a *archive.Archive, newest *arch
 	errs := make([]error, len(m.Shards))
 	var wg sync.WaitGroup
 	for shard := range m.Shards {
-		up := uploadRequest{To: a.Address, Begun: begun, Export: exportRequest{Acked: math.MaxUint64}}
+		up := uploadRequest{To: a.Address, Begun: begun, Dump: dumpRequest{Acked: math.MaxUint64}}
 		if !req.Whole && newest.Cluster == begun.Cluster && shard < len(newest.Shards) {
 			if base := newest.Shards[shard]; len(base) < mostParts && begun.Began.Sub(base[0].Began).Abs() < s.schedule.wholeEvery() {
 				up.Base = base
@@ -162,7 +162,7 @@ func (s *Source) uploadAll(ctx context.Context, a *archive.Archive, newest *arch
 		wg.Go(func() {
 			errs[shard] = retryShard(ctx, shard, s.log, func() (again bool, err error) {
 				if upTo, heard := acked[shard]; heard {
-					up.Export = exportRequest{Acked: upTo, Ago: time.Since(heardAt)}
+					up.Dump = dumpRequest{Acked: upTo, Ago: time.Since(heardAt)}
 				}
 				m.Shards[shard], err = callLeader(ctx, s.uploading, shard, up)
 				return !errors.Is(err, errStopped), err

@@ -73,7 +73,7 @@ type Source struct {
 	log     *slog.Logger
 
 	acked     *rpc.Method[struct{}, uint64]
-	export    *rpc.Stream[exportRequest]
+	dump      *rpc.Stream[dumpRequest]
 	survey    *rpc.NodeMethod[int, *shardbackup.Survey]
 	salvage   *rpc.Stream[shardbackup.Salvage]
 	saving    *rpc.Method[saveRequest, Saved]
@@ -94,7 +94,7 @@ type Source struct {
 	status Status
 }
 
-type exportRequest struct {
+type dumpRequest struct {
 	Note  []byte // the base's, if there is one
 	Acked uint64 // when the backup began
 	// Ago is how long it has known that, or 0. A new leader would otherwise begin the acks' grace anew.
@@ -109,7 +109,7 @@ func Register(c *cluster.Cluster, leaders Leaders, apps []string, schedule Sched
 	s.acked = rpc.Register(c.Calls(), "backup.acked", rpc.Leader, func(ctx context.Context, shard int, _ struct{}) (uint64, error) {
 		return leaders.Acked(ctx, shard)
 	})
-	s.export = rpc.RegisterStream(c.Calls(), "backup.export", rpc.Leader, s.serveExport)
+	s.dump = rpc.RegisterStream(c.Calls(), "backup.export", rpc.Leader, s.serveDump)
 	s.registerSalvage()
 	s.registerForks()
 	s.saving = rpc.Register(c.Calls(), "backup.save", rpc.Leader, s.save)
@@ -153,9 +153,9 @@ func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
 			acked[shard], heardAt[shard], heard = upTo, time.Now(), true
 		}
 		if tried = shard; !heard {
-			return s.export.Open(ctx, shard, exportRequest{Note: notes[shard], Acked: math.MaxUint64})
+			return s.dump.Open(ctx, shard, dumpRequest{Note: notes[shard], Acked: math.MaxUint64})
 		}
-		return s.export.Open(ctx, shard, exportRequest{Note: notes[shard], Acked: upTo, Ago: time.Since(heardAt[shard])})
+		return s.dump.Open(ctx, shard, dumpRequest{Note: notes[shard], Acked: upTo, Ago: time.Since(heardAt[shard])})
 	})
 }
 
@@ -165,13 +165,13 @@ func (s *Source) describe() Info {
 	return Info{DataFormat: format(), formatNow: format, Cluster: c.ID(), Origin: c.Origin(), Shards: c.Shards(), Apps: s.apps, Began: time.Now().UTC(), Rewound: c.Rewound()}
 }
 
-type exporter func(ctx context.Context, shard int) (io.ReadCloser, error)
+type dumpOpener func(ctx context.Context, shard int) (io.ReadCloser, error)
 
-func write(ctx context.Context, w io.Writer, info Info, log *slog.Logger, export exporter) error {
+func write(ctx context.Context, w io.Writer, info Info, log *slog.Logger, open dumpOpener) error {
 	out := newWriter(w, info)
 	for shard := range info.Shards {
 		err := retryShard(ctx, shard, log, func() (again bool, err error) {
-			began, err := copyShard(ctx, shard, out, export)
+			began, err := copyShard(ctx, shard, out, open)
 			return began && out.err == nil, err
 		})
 		if err != nil {
@@ -203,21 +203,21 @@ func retryShard(ctx context.Context, shard int, log *slog.Logger, copyShard func
 	}
 }
 
-// openPatiently gives a shard a minute to begin its export.
-func openPatiently(ctx context.Context, shard int, export exporter) (io.ReadCloser, error) {
+// openPatiently gives a shard a minute to begin its dump.
+func openPatiently(ctx context.Context, shard int, open dumpOpener) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	impatience := time.AfterFunc(patience, cancel)
-	r, err := export(ctx, shard)
+	r, err := open(ctx, shard)
 	if !impatience.Stop() && err != nil {
 		return nil, errStopped
 	}
 	return r, err
 }
 
-func copyShard(ctx context.Context, shard int, out *writer, export exporter) (began bool, err error) {
+func copyShard(ctx context.Context, shard int, out *writer, open dumpOpener) (began bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r, err := openPatiently(ctx, shard, export)
+	r, err := openPatiently(ctx, shard, open)
 	if err != nil {
 		return false, err
 	}
@@ -231,7 +231,7 @@ func copyShard(ctx context.Context, shard int, out *writer, export exporter) (be
 	})
 }
 
-func (s *Source) serveExport(ctx context.Context, shard int, req exportRequest, w io.Writer) (err error) {
+func (s *Source) serveDump(ctx context.Context, shard int, req dumpRequest, w io.Writer) (err error) {
 	var since time.Time
 	if req.Ago > 0 {
 		since = time.Now().Add(-req.Ago)
@@ -319,7 +319,7 @@ func (s *Source) readCurrent(ctx context.Context, lead *replica.Lead, shard int,
 
 // writeShard calls planned before it writes.
 func (s *Source) writeShard(ctx context.Context, shard int, base *shardbackup.Note, w io.Writer, planned func(*shardbackup.Backup) error) error {
-	err := s.cluster.Replicas().Export(ctx, uint16(shard), w, func(ctx context.Context, view *pebble.Snapshot) (replica.Rows, error) {
+	err := s.cluster.Replicas().Dump(ctx, uint16(shard), w, func(ctx context.Context, view *pebble.Snapshot) (replica.Rows, error) {
 		b, err := shardbackup.New(store.View{Shard: store.Shard(shard), Reader: view}, base)
 		if err != nil {
 			return nil, err

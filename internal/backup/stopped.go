@@ -88,22 +88,22 @@ func (d *disk) survey(ctx context.Context, shard int) (survivor, error) {
 	if err == nil && r.MayBePart {
 		err = shardbackup.SurveyEnd(v, found)
 	}
-	return survivor{Survey: found, applied: r.Applied(), behind: r.Behind, open: exportOf(r, v, d.view)}, err
+	return survivor{Survey: found, applied: r.Applied(), behind: r.Behind, open: dumpOf(r, v, d.view)}, err
 }
 
 // noSurvivor is an empty shard, in place of one of which nothing is left.
 func noSurvivor(shard int) survivor {
 	return survivor{Survey: shardbackup.NothingLeft(), open: func(_ context.Context, plan shardbackup.Salvage) (io.ReadCloser, error) {
 		return Piped(func(w io.Writer) error {
-			return replica.NoReplica(uint16(shard)).Export(w, func(write func([]byte) error) error { return plan.WriteEmpty(store.Shard(shard), write) })
+			return replica.NoReplica(uint16(shard)).Dump(w, func(write func([]byte) error) error { return plan.WriteEmpty(store.Shard(shard), write) })
 		}), nil
 	}}
 }
 
-func exportOf(r *replica.Stopped, v store.View, view *pebble.Snapshot) func(context.Context, shardbackup.Salvage) (io.ReadCloser, error) {
+func dumpOf(r *replica.Stopped, v store.View, view *pebble.Snapshot) func(context.Context, shardbackup.Salvage) (io.ReadCloser, error) {
 	return func(ctx context.Context, plan shardbackup.Salvage) (io.ReadCloser, error) {
 		return Piped(func(w io.Writer) error {
-			return r.Export(w, func(write func([]byte) error) error { return plan.Write(ctx, v, chunksOf(ctx, view), write) })
+			return r.Dump(w, func(write func([]byte) error) error { return plan.Write(ctx, v, chunksOf(ctx, view), write) })
 		}), nil
 	}
 }

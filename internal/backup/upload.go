@@ -25,10 +25,10 @@ const (
 )
 
 type uploadRequest struct {
-	To     string
-	Begun  archive.Begun
-	Base   archive.Chain // or nil
-	Export exportRequest
+	To    string
+	Begun archive.Begun
+	Base  archive.Chain // or nil
+	Dump  dumpRequest
 }
 
 type uploadKey struct {
@@ -51,8 +51,8 @@ func (s *Source) serveUpload(ctx context.Context, shard int, req uploadRequest) 
 		return running.(*upload).await(ctx)
 	} else if err := s.uploadTurns.Acquire(ctx, 1); err != nil {
 		return nil, err
-	} else if req.Export.Ago > 0 {
-		req.Export.Ago += time.Since(asked)
+	} else if req.Dump.Ago > 0 {
+		req.Dump.Ago += time.Since(asked)
 	}
 	detached, cancel := context.WithCancel(context.Background())
 	u := &upload{unwanted: time.NewTimer(unwantedAfter), done: make(chan struct{})}
@@ -121,39 +121,39 @@ func (s *Source) upload(ctx context.Context, shard int, req uploadRequest) (arch
 func (s *Source) uploadPart(ctx context.Context, a *archive.Archive, shard int, req uploadRequest) (_ archive.Chain, err error) {
 	if req.Base != nil {
 		last := readParts(ctx, a, req.Base[len(req.Base)-1:])
-		req.Export.Note, err = noteOf(last[0], shard)
+		req.Dump.Note, err = noteOf(last[0], shard)
 		if last.close(); err != nil {
 			return nil, err
 		}
 	}
-	var header store.Header // The export, which comes later, knows no fewer erasures.
+	var header store.Header // The dump, which comes later, knows no fewer erasures.
 	if err := s.read(shard, func(v store.View) (err error) { header, err = v.Header(); return err }); err != nil {
 		return nil, err
 	}
-	req.Export.Mark = rand.Text()
-	export, err := openPatiently(ctx, shard, func(ctx context.Context, shard int) (io.ReadCloser, error) {
-		return s.export.OpenOn(ctx, s.cluster.Node(), shard, req.Export)
+	req.Dump.Mark = rand.Text()
+	stream, err := openPatiently(ctx, shard, func(ctx context.Context, shard int) (io.ReadCloser, error) {
+		return s.dump.OpenOn(ctx, s.cluster.Node(), shard, req.Dump)
 	})
 	if err != nil {
 		return nil, err
 	}
-	defer export.Close()
-	now, err := replica.ReadDump(export, uint16(shard))
+	defer stream.Close()
+	now, err := replica.ReadDump(stream, uint16(shard))
 	if err != nil {
 		return nil, err
 	}
 	chain := append(slices.Clip(req.Base), archive.Part{
 		Dir: archive.NewDir(shard, req.Begun.ID), Began: req.Begun.Began, Erased: s.erasureOf(header, header.Erasures),
-		Mark: req.Export.Mark, Applied: now.Applied(), DataFormat: s.describe().DataFormat,
+		Mark: req.Dump.Mark, Applied: now.Applied(), DataFormat: s.describe().DataFormat,
 	})
-	return chain, writePart(ctx, a, chain, now, export)
+	return chain, writePart(ctx, a, chain, now, stream)
 }
 
-// writePart stores an export as a chain's last part, without the small rows that the earlier ones have. rest is what now reads from.
+// writePart stores a dump as a chain's last part, without the small rows that the earlier ones have. rest is what now reads from.
 func writePart(ctx context.Context, a *archive.Archive, chain archive.Chain, now *replica.DumpReader, rest io.Reader) error {
 	bases := readParts(ctx, a, chain[:len(chain)-1])
 	defer bases.close()
-	old, err := bases.exports(int(now.Group))
+	old, err := bases.dumps(int(now.Group))
 	if err != nil {
 		return err
 	}
@@ -171,7 +171,7 @@ func writePart(ctx context.Context, a *archive.Archive, chain archive.Chain, now
 			})
 		})
 		if err == nil {
-			_, err = io.Copy(io.Discard, rest) // The export may yet be taken back.
+			_, err = io.Copy(io.Discard, rest) // The dump may yet be taken back.
 		}
 		return err
 	})
@@ -196,7 +196,7 @@ func (all parts) each(fn func(*archive.PartReader) error) error {
 	return nil
 }
 
-func (all parts) exports(shard int) (dumps []*replica.DumpReader, err error) {
+func (all parts) dumps(shard int) (dumps []*replica.DumpReader, err error) {
 	err = all.each(func(r *archive.PartReader) error {
 		dump, err := replica.ReadDump(r, uint16(shard))
 		dumps = append(dumps, dump)

@@ -134,7 +134,7 @@ func TestABackupOutlivesALeader(t *testing.T) {
 	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 1})
 	leader := s.Leader(0)
 	from := (leader.Index + 1) % 3
-	// More than the network can buffer, so the export is under way when its node dies.
+	// More than the network can buffer, so the dump is under way when its node dies.
 	random := rand.NewChaCha8([32]byte{})
 	for range 8 {
 		key := make([]byte, 1<<20)

@@ -188,17 +188,17 @@ func (c *Cluster) forkMembership(ctx context.Context, r *recovery) error {
 	r.Forks = append(slices.Clip(r.Forks), Fork{Shard: l.metaSlot(), Node: c.id})
 	r.apply(l)
 	var row pebble.Batch
-	var export bytes.Buffer
+	var stream bytes.Buffer
 	if err := row.Set(layoutKey, rpc.Encode(l), nil); err != nil {
 		return err
-	} else if err := replica.NoReplica(replica.MetaGroup).Export(&export, func(write func([]byte) error) error { return write(row.Repr()) }); err != nil {
+	} else if err := replica.NoReplica(replica.MetaGroup).Dump(&stream, func(write func([]byte) error) error { return write(row.Repr()) }); err != nil {
 		return err
 	}
 	// A sole voter first hears those on which its layout places the group, so that must not be the old one.
 	if _, err := c.keepLayout(ctx, l); err != nil {
 		return err
 	}
-	return c.host.ForkFrom(ctx, replica.MetaGroup, r.At, &export)
+	return c.host.ForkFrom(ctx, replica.MetaGroup, r.At, &stream)
 }
 
 // keepLayout returns once a layout is in this node's file, so that no restart finds a closed shard open.
@@ -218,15 +218,15 @@ func (c *Cluster) learnOfRemoval(ctx context.Context, from member, refusal error
 	}
 }
 
-// ForkHere has a closed shard go on from this node's replica, or from an export if there is one.
-func (c *Cluster) ForkHere(ctx context.Context, shard int, export io.Reader) error {
+// ForkHere has a closed shard go on from this node's replica, or from a dump if there is one.
+func (c *Cluster) ForkHere(ctx context.Context, shard int, stream io.Reader) error {
 	switch r := c.Recovered(shard); {
 	case !r.Closed:
 		return fmt.Errorf("shard %d is not being recovered", shard)
-	case export == nil:
+	case stream == nil:
 		return c.host.Fork(ctx, uint16(shard), r.At)
 	default:
-		return c.host.ForkFrom(ctx, uint16(shard), r.At, export)
+		return c.host.ForkFrom(ctx, uint16(shard), r.At, stream)
 	}
 }
 

@@ -33,7 +33,7 @@ type Restore struct {
 	HasList bool // of exclusions, which must be carried out before any node serves
 }
 
-// Import loads a shard's export on one of its nodes, from where the usual means copy it to the
+// Import loads a shard's dump on one of its nodes, from where the usual means copy it to the
 // others, so no node needs room for more than its share. After a failure it may be called again.
 func (c *Cluster) Import(ctx context.Context, shard int, r io.Reader) error {
 	ctx, cancel := syncx.Within(ctx, c.ctx)
@@ -51,7 +51,7 @@ func (c *Cluster) Import(ctx context.Context, shard int, r io.Reader) error {
 	return nil
 }
 
-// ImportBy is Import for an export that the shard's node can fetch by itself. load has that node call ImportHere.
+// ImportBy is Import for a dump that the shard's node can fetch by itself. load has that node call ImportHere.
 func (c *Cluster) ImportBy(ctx context.Context, shard int, load func(context.Context, NodeID) error) error {
 	ctx, cancel := syncx.Within(ctx, c.ctx)
 	defer cancel()
@@ -73,7 +73,7 @@ func (c *Cluster) ImportBy(ctx context.Context, shard int, load func(context.Con
 	}
 }
 
-// ImportHere loads an export on this node. It does nothing if the node has the shard.
+// ImportHere loads a dump on this node. It does nothing if the node has the shard.
 func (c *Cluster) ImportHere(ctx context.Context, shard int, r io.Reader) error {
 	if err := c.await(ctx); err != nil {
 		return err
@@ -215,7 +215,7 @@ func (p *picture) allSettled() bool {
 	return true
 }
 
-// sendImport sends one shard's export and waits
+// sendImport sends one shard's dump and waits
 // for the verdict. It waits even when r fails, so that tries do not overlap.
 func (c *Cluster) sendImport(conn *peer.Stream, r io.Reader) error {
 	defer conn.Close()

@@ -7,10 +7,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Export writes the rows that choose takes from one moment of a local replica to w, checksummed, at the pace
+// Dump writes the rows that choose takes from one moment of a local replica to w, checksummed, at the pace
 // of the snapshots that the node sends. The replica need not be caught up, so that a group which has lost its quorum
 // can be salvaged: call Confirm first for a current copy.
-func (h *Host) Export(ctx context.Context, group uint16, w io.Writer, choose func(context.Context, *pebble.Snapshot) (Rows, error)) error {
+func (h *Host) Dump(ctx context.Context, group uint16, w io.Writer, choose func(context.Context, *pebble.Snapshot) (Rows, error)) error {
 	return h.during(ctx, func(ctx context.Context) error {
 		view, state, err := h.viewWithState(group)
 		if err != nil {

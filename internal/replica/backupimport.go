@@ -13,11 +13,11 @@ import (
 	"github.com/larkfeed/atmirror/internal/crashpoint"
 )
 
-// Part of an export is in the data store: the group must not exist, and can be imported again.
+// Part of a dump is in the data store: the group must not exist, and can be imported again.
 var midImport = crashpoint.New("import-midway")
 
-// Import creates a group from what Export wrote, with this node as its only voter. It reads no further than the
-// export's end. After a failure the group does not exist. Several groups can be imported at once.
+// Import creates a group from what Dump wrote, with this node as its only voter. It reads no further than the
+// dump's end. After a failure the group does not exist. Several groups can be imported at once.
 //
 // What follows an empty batch must be Sets in key order. Those go in as tables, like a snapshot.
 func (h *Host) Import(ctx context.Context, group uint16, r io.Reader) error {
@@ -27,7 +27,7 @@ func (h *Host) Import(ctx context.Context, group uint16, r io.Reader) error {
 	})
 }
 
-func (h *Host) importAs(ctx context.Context, group uint16, r io.Reader, as func(exported applied) applied) error {
+func (h *Host) importAs(ctx context.Context, group uint16, r io.Reader, as func(dumped applied) applied) error {
 	return h.during(ctx, func(ctx context.Context) error {
 		dump, err := ReadDump(r, group)
 		if err != nil {

@@ -29,12 +29,12 @@ func NoReplica(group uint16) *Stopped {
 // Applied is the last entry that the replica is known to have.
 func (s *Stopped) Applied() uint64 { return s.state.Index }
 
-// Export is [Host.Export] for a stopped replica.
-func (s *Stopped) Export(w io.Writer, rows Rows) error {
+// Dump is [Host.Dump] for a stopped replica.
+func (s *Stopped) Dump(w io.Writer, rows Rows) error {
 	return writeDump(w, dumpHeader{Group: s.group, State: s.state}, rows)
 }
 
-// Applied is the last entry in the export.
+// Applied is the last entry in the dump.
 func (d *DumpReader) Applied() uint64 { return d.State.Index }
 
 // ReadStopped applies to db what the log in dir has committed, and returns the replicas by shard, with nil where there is none.

@@ -62,11 +62,11 @@ func crashJob(t *testing.T, dir string, acknowledged int) {
 	learner := machines[1].up()
 	net.onLeader(0, func(ctx context.Context, n *node) error { return n.AddLearner(ctx, 0, learner.ID()) })
 	require.Equal(t, bulkRows, count(machines[1]))
-	var export bytes.Buffer
-	require.NoError(t, learner.exportAll(t.Context(), 0, &export))
+	var stream bytes.Buffer
+	require.NoError(t, learner.dumpAll(t.Context(), 0, &stream))
 	net.onLeader(0, func(ctx context.Context, n *node) error { return n.Remove(ctx, 0, learner.ID()) })
 	require.NoError(t, learner.Drop(0))
-	require.NoError(t, machines[2].up().Import(t.Context(), 0, &export))
+	require.NoError(t, machines[2].up().Import(t.Context(), 0, &stream))
 	require.Equal(t, bulkRows, count(machines[2]))
 }
 

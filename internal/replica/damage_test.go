@@ -36,7 +36,7 @@ func TestDiscardRemovesADamagedBlock(t *testing.T) {
 		}
 	}
 	unreadable(t, m)
-	require.True(t, pebble.IsCorruptionError(m.up().exportAll(t.Context(), 1, io.Discard)))
+	require.True(t, pebble.IsCorruptionError(m.up().dumpAll(t.Context(), 1, io.Discard)))
 
 	reader, err := m.up().View(1)
 	require.NoError(t, err)

@@ -92,7 +92,7 @@ func writeDump(w io.Writer, header dumpHeader, rows Rows) error {
 	return d.frame(nil)
 }
 
-// DumpReader reads what Export wrote.
+// DumpReader reads what Dump wrote.
 type DumpReader struct {
 	dumpHeader
 	r   io.Reader
@@ -172,7 +172,7 @@ func (d *DumpReader) Each(fn func(repr []byte) error) error {
 	}
 }
 
-// Rewrite writes an export of the same group and moment, with other batches.
+// Rewrite writes a dump of the same group and moment, with other batches.
 func (d *DumpReader) Rewrite(w io.Writer, rows Rows) error { return writeDump(w, d.dumpHeader, rows) }
 
 // lastKey returns the last key of a batch that checkBatch has passed.

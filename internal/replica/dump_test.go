@@ -62,8 +62,8 @@ func TestADumpHasEachKeyInOrderAndPinsNoFileWhileItWaits(t *testing.T) {
 	require.Equal(t, rows, seen)
 }
 
-func (h *Host) exportAll(ctx context.Context, group uint16, w io.Writer) error {
-	return h.Export(ctx, group, w, func(ctx context.Context, view *pebble.Snapshot) (Rows, error) {
+func (h *Host) dumpAll(ctx context.Context, group uint16, w io.Writer) error {
+	return h.Dump(ctx, group, w, func(ctx context.Context, view *pebble.Snapshot) (Rows, error) {
 		return rowsAfter(ctx, view, group, nil), nil
 	})
 }

@@ -41,8 +41,8 @@ func (h *Host) Fork(ctx context.Context, group uint16, at uint64) error {
 	})
 }
 
-// ForkFrom is Fork from an export, in place of whatever the node has of the group.
-func (h *Host) ForkFrom(ctx context.Context, group uint16, at uint64, export io.Reader) error {
+// ForkFrom is Fork from a dump, in place of whatever the node has of the group.
+func (h *Host) ForkFrom(ctx context.Context, group uint16, at uint64, stream io.Reader) error {
 	if err := h.Drop(group); err != nil {
 		return err
 	}
@@ -55,5 +55,5 @@ func (h *Host) ForkFrom(ctx context.Context, group uint16, at uint64, export io.
 	if err != nil {
 		return err
 	}
-	return h.importAs(ctx, group, export, func(applied) applied { return h.forked(at) })
+	return h.importAs(ctx, group, stream, func(applied) applied { return h.forked(at) })
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// formatVersion covers the log, this package's keys in the data store, and exports.
+// formatVersion covers the log, this package's keys in the data store, and dumps.
 const formatVersion = 1
 
 const identityFile = "identity.json"

@@ -87,7 +87,7 @@ func TestInterruptedSnapshot(t *testing.T) {
 			net.eventually("three chunks are in", func() bool { return joiner.up().Health().SnapshotBytesIn >= 3*chunkBytes })
 			_, err := joiner.up().View(0)
 			require.ErrorIs(t, err, ErrNotReady)
-			require.ErrorIs(t, joiner.up().exportAll(t.Context(), 0, io.Discard), ErrNotReady)
+			require.ErrorIs(t, joiner.up().dumpAll(t.Context(), 0, io.Discard), ErrNotReady)
 			interrupt(joiner)
 			net.set(0, "later", []byte("1"))
 			release()
@@ -221,14 +221,14 @@ func TestDiscardRebuildsFromAPeer(t *testing.T) {
 	lone.machine.shows(1, "a", "only")
 }
 
-func TestExportAndImport(t *testing.T) {
+func TestDumpAndImport(t *testing.T) {
 	t.Parallel()
 	source := newNetwork(t)
 	found(t, 1, source.add(1)...)
 	source.fill()
-	var export bytes.Buffer
-	require.NoError(t, source.machines[0].up().exportAll(t.Context(), 0, &export))
-	good := export.Bytes()
+	var stream bytes.Buffer
+	require.NoError(t, source.machines[0].up().dumpAll(t.Context(), 0, &stream))
+	good := stream.Bytes()
 	flipped := bytes.Clone(good)
 	flipped[len(good)/2] ^= 1
 

@@ -23,7 +23,7 @@ const (
 	largeName = "/large"
 )
 
-// Part is one shard's export, cut in two after its small rows. The next backup of changes reads only those.
+// Part is one shard's dump, cut in two after its small rows. The next backup of changes reads only those.
 type Part struct {
 	Dir   string    `json:"dir"`
 	Began time.Time `json:"began"`
@@ -72,7 +72,7 @@ func (a *Archive) WritePart(ctx context.Context, chain Chain, write func(w io.Wr
 	return err
 }
 
-// PartReader reads a part's export.
+// PartReader reads a part's dump.
 type PartReader struct {
 	io.Reader
 	small, large *streamReader
