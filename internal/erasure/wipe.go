@@ -78,7 +78,7 @@ func (s *Service) wipe(ctx context.Context) (leftOut error) {
 func (s *Service) recallDownloads(ctx context.Context) (stop context.CancelFunc) {
 	ctx, stop = context.WithCancel(ctx)
 	go func() {
-		for wait := downloadPatience; syncx.Sleep(ctx, wait); wait = min(2*wait, time.Minute) {
+		for waits := syncx.Doubling(downloadPatience, time.Minute); syncx.Sleep(ctx, waits.NextBackOff()); {
 			s.cfg.Views.Recall()
 		}
 	}()

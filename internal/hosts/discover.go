@@ -138,7 +138,7 @@ func (s *Service) discover(ctx context.Context, r *relay) {
 	if !s.cfg.Discover {
 		limit = maxBansOnly
 	}
-	for wait := firstDiscovery; ctx.Err() == nil; wait = min(2*wait, limit) {
+	for waits := syncx.Doubling(firstDiscovery, limit); ctx.Err() == nil; {
 		banned, pages, err := s.readHosts(ctx, r)
 		if ctx.Err() != nil {
 			return
@@ -158,7 +158,7 @@ func (s *Service) discover(ctx context.Context, r *relay) {
 			s.log.Warn("cannot list the relay's hosts; will keep trying", "relay", r.name, "err", err)
 		}
 		failing = err != nil
-		syncx.Sleep(ctx, wait)
+		syncx.Sleep(ctx, waits.NextBackOff())
 	}
 }
 

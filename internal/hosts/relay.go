@@ -101,7 +101,7 @@ func (r *relay) readTakedowns(ctx context.Context) {
 		r.update(func(s *RelayState) { s.Failing, s.Done = true, false }) // Asking about each chosen repo is cheaper.
 		return
 	}
-	for wait := firstRelayRetry; ctx.Err() == nil; {
+	for waits := syncx.Doubling(firstRelayRetry, maxRelayRetry); ctx.Err() == nil; {
 		if r.get().read() {
 			if r.gap.Wait(ctx) && !r.get().read() {
 				syncx.Sleep(ctx, gapDelay)
@@ -117,15 +117,14 @@ func (r *relay) readTakedowns(ctx context.Context) {
 		before := r.get()
 		err := r.readRepos(ctx)
 		if err == nil || r.get().Cursor != before.Cursor {
-			wait = firstRelayRetry
+			waits.Reset()
 		}
 		if err != nil && ctx.Err() == nil {
 			if !before.Failing {
 				s.log.Warn("cannot read the relay's takedowns; will keep trying, and ask it about each account meanwhile", "relay", r.name, "err", err)
 			}
 			r.update(func(s *RelayState) { s.Failing = true })
-			syncx.Sleep(ctx, wait)
-			wait = min(2*wait, maxRelayRetry)
+			syncx.Sleep(ctx, waits.NextBackOff())
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/store"
@@ -22,7 +23,8 @@ func (sv *Service) cutOut(info pebble.DataCorruptionInfo) {
 		return
 	}
 	left := store.FindBadBlocks(sv.ctx, sv.cfg.FS, info)
-	for wait := time.Second; len(left) > 0 && syncx.Sleep(sv.ctx, wait); wait = min(wait*3/2, maxCutOutWait) {
+	waits := backoff.ExponentialBackOff{InitialInterval: time.Second, Multiplier: 1.5, MaxInterval: maxCutOutWait}
+	for len(left) > 0 && syncx.Sleep(sv.ctx, waits.NextBackOff()) {
 		if _, err := sv.cfg.FS.Stat(info.Path); err != nil {
 			return
 		}

@@ -56,7 +56,7 @@ func (l *Leader) setCollections(e *entry.Entry, c Collections) error {
 
 // refilterRepos makes passes over the shard until every copy has been refiltered.
 func (l *Leader) refilterRepos() error {
-	for wait := time.Second; l.ctx.Err() == nil; {
+	for waits := syncx.Doubling(time.Second, visit.MaxWait); l.ctx.Err() == nil; {
 		var state store.FilterChange
 		var since uint64
 		l.log.Locked(func(h *store.Header) { state, since = h.FilterChange, l.refiltering.since })
@@ -67,12 +67,12 @@ func (l *Leader) refilterRepos() error {
 			if err := l.refilterAll(state, since); err != nil {
 				return err
 			}
-			again, wait = time.After(wait), min(2*wait, visit.MaxWait)
+			again = time.After(waits.NextBackOff())
 		}
 		select {
 		case <-again:
 		case <-l.refiltering.ordered:
-			wait = time.Second
+			waits.Reset()
 		case <-l.ctx.Done():
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/cenkalti/backoff/v5"
 )
 
 // Sleep waits for d or for the end of ctx, and reports whether ctx still lasts.
@@ -65,4 +67,9 @@ func LoadOrNew[V any, K comparable](m *sync.Map, key K) *V {
 		v, _ = m.LoadOrStore(key, new(V))
 	}
 	return v.(*V)
+}
+
+// Doubling returns waits that double from first up to most, with no jitter.
+func Doubling(first, most time.Duration) *backoff.ExponentialBackOff {
+	return &backoff.ExponentialBackOff{InitialInterval: first, Multiplier: 2, MaxInterval: most}
 }

@@ -52,7 +52,7 @@ func (f *Follower) Run(ctx context.Context, try func(node string) (committed boo
 		return fmt.Errorf("a sink has from 1 to %d workers, and divides the feed among them itself", maxWorkers)
 	}
 	f.Logger = cmp.Or(f.Logger, slog.Default())
-	for turn, wait := 0, firstRetry; ; turn++ {
+	for turn, waits := 0, syncx.Doubling(firstRetry, slowestRetry); ; turn++ {
 		committed, err := try(f.Nodes[turn%len(f.Nodes)])
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // The error is only that of being stopped.
@@ -60,9 +60,10 @@ func (f *Follower) Run(ctx context.Context, try func(node string) (committed boo
 		if _, ok := errors.AsType[passing](err); !ok {
 			return err
 		}
-		if wait = min(2*wait, slowestRetry); committed {
-			wait = firstRetry
+		if committed {
+			waits.Reset()
 		}
+		wait := waits.NextBackOff()
 		f.Logger.Warn("the sink will try again", "in", wait, "err", err)
 		if !syncx.Sleep(ctx, wait) {
 			return nil

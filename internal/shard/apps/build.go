@@ -22,8 +22,8 @@ type Repos interface {
 // Build gives the repos that are already held to each new app.
 func (r *Registry) Build(repos Repos) error {
 	var passed *Set
-	var wait time.Duration
 	var next time.Time
+	waits := syncx.Doubling(time.Second, visit.MaxWait)
 	for nap := time.Duration(0); syncx.Sleep(r.ctx, nap); nap = 100 * time.Millisecond {
 		set := r.set.Load()
 		loading := slices.DeleteFunc(slices.Clone(set.list), func(a *Version) bool {
@@ -36,7 +36,8 @@ func (r *Registry) Build(repos Repos) error {
 		}
 		loading = slices.DeleteFunc(loading, r.predated)
 		if set != passed {
-			wait, next = time.Second, time.Time{}
+			next = time.Time{}
+			waits.Reset()
 		}
 		if len(loading) == 0 || time.Now().Before(next) {
 			continue
@@ -59,7 +60,7 @@ func (r *Registry) Build(repos Repos) error {
 			return err
 		}
 		if left != "" {
-			passed, next, wait = set, time.Now().Add(wait), min(2*wait, visit.MaxWait)
+			passed, next = set, time.Now().Add(waits.NextBackOff())
 		}
 	}
 	return nil
