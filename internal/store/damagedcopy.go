@@ -1,0 +1,84 @@
+package store
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+)
+
+// Salvage reads what can be read of a damaged copy, leaving out the packs and
+// rows that cannot. Only a failure to find the next key is an error.
+func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
+	return func(yield func(atp.Entry, error) bool) {
+		var failure error
+		stored := func(tag byte, decode func(rest, value []byte) []kv.Row) rowIter {
+			prefix := v.Shard.Key(tag).U64(copyID)
+			from, rows := prefix, []kv.Row(nil) // from is nil at the end
+			return func() (next kv.Row, ok bool) {
+				for len(rows) == 0 && from != nil && failure == nil {
+					var rest, value []byte
+					if rest, value, failure = v.firstReadable(prefix, from[len(prefix):]); rest == nil {
+						from = nil
+					} else {
+						from, rows = append(prefix.Clip(), kv.After(rest)...), decode(rest, value)
+					}
+				}
+				if ok = len(rows) > 0; ok {
+					next, rows = rows[0], rows[1:]
+				}
+				return next, ok
+			}
+		}
+		next := overlay(
+			stored(kv.TagPack, func(_, pack []byte) []kv.Row { rows, _ := DecodePack(pack); return rows }),
+			stored(kv.TagRow, func(path, value []byte) []kv.Row { return []kv.Row{{Key: path, Value: value}} }), false)
+		last := ""
+		for r, ok := next(); ok && failure == nil; r, ok = next() {
+			if e, err := entryOf(r); err == nil && e.Path > last {
+				if last = e.Path; !yield(e, nil) {
+					return
+				}
+			}
+		}
+		if failure != nil {
+			yield(atp.Entry{}, failure)
+		}
+	}
+}
+
+// firstReadable is first, but passes over values that cannot be read. Only a failure to find the next key is an error.
+func (v View) firstReadable(prefix kv.Key, from []byte) (rest, value []byte, err error) {
+	for {
+		rest, value, read, err := v.TryFirst(prefix, from)
+		if rest == nil || read {
+			return rest, value, err
+		}
+		from = append(rest, 0)
+	}
+}
+
+// TryFirst is first, but also returns a key whose value cannot be read.
+func (v View) TryFirst(prefix kv.Key, from []byte) (rest, value []byte, read bool, err error) {
+	found := false
+	err = v.ScanKeys(prefix, from, func(r []byte, it *pebble.Iterator) error {
+		b, err := it.ValueAndErr()
+		found, read, rest, value = true, err == nil, bytes.Clone(r), bytes.Clone(b)
+		return errStop
+	})
+	if found {
+		err = nil
+	}
+	return rest, value, read, err
+}
+
+// DeleteDamagedCopy removes a copy without reading it.
+func (w *Writes) DeleteDamagedCopy(copyID uint64) {
+	for _, tag := range copyTags {
+		prefix := w.Shard.Key(tag).U64(copyID)
+		w.DeleteRange(prefix, prefix.End())
+	}
+}
