@@ -39,12 +39,7 @@ type streamed struct {
 func (sh *shared) keepStreams(peers Peers) {
 	streams := map[rpc.NodeID]*tailStream{}
 	for syncx.Sleep(sh.ctx, pollWait) {
-		led := map[rpc.NodeID][]int{}
-		for shard := range sh.tails {
-			if node := peers.TailSource(shard); node != 0 && sh.tails[shard].head() != 0 {
-				led[node] = append(led[node], shard)
-			}
-		}
+		led := sh.bySource(peers)
 		for node, s := range streams {
 			if s.ctx.Err() != nil || !slices.Equal(s.shards, led[node]) {
 				s.end()
@@ -55,6 +50,34 @@ func (sh *shared) keepStreams(peers Peers) {
 			if streams[node] == nil {
 				streams[node] = sh.openStream(peers, node, shards)
 			}
+		}
+	}
+}
+
+func (sh *shared) bySource(peers Peers) map[rpc.NodeID][]int {
+	led := map[rpc.NodeID][]int{}
+	for shard := range sh.tails {
+		if node := peers.TailSource(shard); node != 0 && sh.tails[shard].head() != 0 {
+			led[node] = append(led[node], shard)
+		}
+	}
+	return led
+}
+
+// probeStreams gets answers for a node that makes no calls, because streams speak for all its shards that have a leader.
+func (sh *shared) probeStreams(peers Peers) {
+	for sh.unanswered.Wait(sh.ctx) {
+		for node, shards := range sh.bySource(peers) {
+			sh.done.Go(func() {
+				ctx, cancel := context.WithTimeout(sh.ctx, deafAfter)
+				defer cancel()
+				_ = peers.StreamTails(ctx, node, map[int]uint64{shards[0]: sh.tails[shards[0]].head()}, pollWait, func(int, changelog.Tail) {
+					if ctx.Err() == nil {
+						sh.answers.Add(1)
+					}
+					cancel()
+				})
+			})
 		}
 	}
 }

@@ -21,18 +21,32 @@ type farNode struct {
 	*memNode
 	calls          atomic.Int32
 	silent, broken atomic.Bool
+	mute           atomic.Bool // no request gets there
+}
+
+func (n *farNode) send(ctx context.Context) error {
+	if n.mute.Load() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
 }
 
 func (n *farNode) TailSource(int) rpc.NodeID { return 1 }
 
 func (n *farNode) TailChanges(ctx context.Context, shard int, after uint64, wait time.Duration) (changelog.Tail, error) {
 	n.calls.Add(1)
+	if err := n.send(ctx); err != nil {
+		return changelog.Tail{}, err
+	}
 	return n.memNode.TailChanges(ctx, shard, after, wait)
 }
 
 func (n *farNode) StreamTails(ctx context.Context, _ rpc.NodeID, after map[int]uint64, wait time.Duration, take func(int, changelog.Tail)) error {
-	for head := after[0]; ; {
-		tail, err := n.memNode.TailChanges(ctx, 0, head, wait)
+	if err := n.send(ctx); err != nil {
+		return err
+	}
+	for head, patience := after[0], time.Duration(0); ; patience = wait {
+		tail, err := n.memNode.TailChanges(ctx, 0, head, patience)
 		for n.silent.Load() {
 			time.Sleep(time.Millisecond)
 		}
@@ -73,5 +87,20 @@ func TestAShardIsAskedOnlyWhileNoStreamSpeaksForIt(t *testing.T) {
 			require.GreaterOrEqual(t, callsFor30(), int32(30))
 			fault.Store(false)
 		}
+	})
+}
+
+func TestAFeedEndsOnANodeThatHearsItsStreamsButCannotSend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &farNode{memNode: newMemNode(t, 1)}
+		sub, err := NewService(node).Open(t.Context(), Options{Since: time.Now()})
+		require.NoError(t, err)
+		defer sub.Close()
+		time.Sleep(20 * time.Second)
+		require.NoError(t, context.Cause(sub.Context()))
+
+		node.mute.Store(true)
+		time.Sleep(deafAfter + 3*watchTick)
+		require.ErrorContains(t, context.Cause(sub.Context()), "try another")
 	})
 }

@@ -67,7 +67,9 @@ type shared struct {
 	done sync.WaitGroup
 
 	tails   []watchedTail
-	answers atomic.Int64 // to the tails' requests
+	answers atomic.Int64 // to the tails' requests. A stream's messages do not count, since a node that cannot send still gets them.
+	// unanswered is raised when there has been none for a while.
+	unanswered syncx.Signal
 
 	mu   sync.Mutex
 	subs []*Subscription
@@ -106,7 +108,7 @@ func (s *Service) leave(sub *Subscription) {
 }
 
 func startShared(node Node) *shared {
-	sh := &shared{node: node, tails: make([]watchedTail, node.Shards())}
+	sh := &shared{node: node, tails: make([]watchedTail, node.Shards()), unanswered: syncx.NewSignal()}
 	sh.ctx, sh.stop = context.WithCancelCause(context.Background())
 	for shard := range sh.tails {
 		sh.done.Go(func() { sh.saveAcks(shard) })
@@ -115,6 +117,7 @@ func startShared(node Node) *shared {
 	sh.done.Go(sh.watchAnswers)
 	if peers, ok := node.(Peers); ok {
 		sh.done.Go(func() { sh.keepStreams(peers) })
+		sh.done.Go(func() { sh.probeStreams(peers) })
 	}
 	return sh
 }
@@ -139,6 +142,8 @@ func (sh *shared) watchAnswers() {
 			last, hung = answers, 0
 		} else if hung >= deafAfter {
 			sh.stop(errors.New("no shard answers this node, so try another"))
+		} else if hung == pollWait {
+			sh.unanswered.Raise()
 		}
 	}
 }

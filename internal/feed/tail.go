@@ -152,12 +152,12 @@ func (sh *shared) follow(shard int) error {
 		if err != nil {
 			return err
 		}
+		sh.answers.Add(1)
 		sh.take(shard, more)
 	}
 }
 
 func (sh *shared) take(shard int, more changelog.Tail) {
-	sh.answers.Add(1)
 	sh.tails[shard].noteErasures(more.Erasures)
 	if err := sh.tails[shard].extend(more); err != nil {
 		sh.stop(fmt.Errorf("shard %d: %w", shard, err))
