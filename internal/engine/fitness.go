@@ -65,7 +65,7 @@ func (n *Node) wireFitness() machine.Network {
 	w.reach[fitness.Hosts].Others = w.hosts.Answered
 	w.named = map[string]*fitness.Answers{dialAddr(n.env.Seed): &w.hosts}
 	for _, src := range n.env.Sources {
-		w.named[dialAddr(src.Origin)] = new(fitness.Answers) // A relay is judged by its stream.
+		w.named[dialAddr(src.Origin)] = new(fitness.Answers)
 	}
 	w.named[dialAddr(n.cfg.PLC)], w.named[dialAddr(n.cfg.PLCExport)] = &w.directory, &w.directory
 	return fitness.Watched{Network: cmp.Or(n.cfg.Net, machine.TCP), AnswersOf: func(addr string) *fitness.Answers { return cmp.Or(w.named[addr], &w.hosts) }}
@@ -96,12 +96,18 @@ func (n *Node) watchWork() {
 	}
 }
 
-// relaySilence is that of the relay which has fallen silent last, of those that this node reads itself.
+// relaySilence is that of the relay which has fallen silent last, on a stream that this node reads itself, or to its questions.
 func (n *Node) relaySilence() (latest fitness.Silence) {
+	note := func(s fitness.Silence) {
+		if time.Since(s.Since) >= workPoll && s.Since.After(latest.Since) {
+			latest = s
+		}
+	}
 	for _, s := range n.streams {
-		st := s.Status()
-		if since := cmp.Or(st.LastFrame, n.started); !st.Routed && time.Since(since) >= workPoll && since.After(latest.Since) {
-			latest = fitness.Silence{Since: since, Addr: dialAddr(s.Origin)}
+		addr := dialAddr(s.Origin)
+		note(n.work.named[addr].Silence())
+		if st := s.Status(); !st.Routed {
+			note(fitness.Silence{Since: cmp.Or(st.LastFrame, n.started), Addr: addr})
 		}
 	}
 	return latest
