@@ -93,6 +93,8 @@ type Config struct {
 	// A list of DIDs implies it.
 	Chosen bool
 	DIDs   []string
+	// SignalCollection, if set, implies Chosen, and also chooses every repo that has a record of this collection.
+	SignalCollection string
 	// WholeNetwork lets a mirror of chosen repos become one of all repos. Without it such a
 	// mirror refuses to start unless Chosen. A new mirror does not need it.
 	WholeNetwork bool
@@ -181,7 +183,7 @@ func (c Config) Validate() error {
 	if c.PLCExport != "" {
 		errs = append(errs, checkURL("PLC directory for the export", c.PLCExport, "https", "http"))
 	}
-	errs = append(errs, hosts.CheckContact(c.Contact), hosts.CheckLimits(c.HostLimits), c.access().Validate(), c.schedule().Check())
+	errs = append(errs, hosts.CheckContact(c.Contact), hosts.CheckLimits(c.HostLimits), hosts.CheckSignal(c.SignalCollection), c.access().Validate(), c.schedule().Check())
 	if len(c.Public) > 0 {
 		routes := server.Routes()
 		tap.ListRoutes(routes)
@@ -211,7 +213,7 @@ func (c Config) engine() engine.Config {
 	}
 	return engine.Config{
 		Dir: c.Dir, Relays: c.Relays, RelayIsHost: c.RelayIsHost, PLC: c.PLC, PLCExport: c.PLCExport, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
-		HostLimits: c.HostLimits, IgnoreBans: c.IgnoreBans, RelaysOnly: c.RelaysOnly, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
+		HostLimits: c.HostLimits, IgnoreBans: c.IgnoreBans, RelaysOnly: c.RelaysOnly, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0 || c.SignalCollection != "", Signal: c.SignalCollection, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
 		Exclusions: query.Exclusions(c.Exclusions), DemandsExclusions: !c.NoExclusions, Backups: c.schedule(),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret, OldSecret: c.OldSecret, Zone: c.Zone,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,

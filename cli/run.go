@@ -47,6 +47,8 @@ type runCmd struct {
 	WholeNetwork bool     `group:"Network" help:"Turn a mirror of chosen repos into one of the whole network."`
 	Collections  []string `group:"Network" placeholder:"NSID" help:"Have a new mirror keep only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
 
+	SignalCollection string `group:"Network" env:"ATMIRROR_SIGNAL_COLLECTION,TAP_SIGNAL_COLLECTION" placeholder:"NSID" help:"Mirror only the repos that have a record of this collection, and those tracked."`
+
 	FeedKeep time.Duration `group:"Feed" placeholder:"TIME" help:"How long the log of changes is kept (default 72h)."`
 	FeedSize byteSize      `group:"Feed" placeholder:"SIZE" help:"Most log of changes, over all shards (default a tenth of the disk, up to 400GB)."`
 
@@ -112,12 +114,12 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 		Dir: c.Data, Listen: c.Listen, Password: c.Password, ReadPassword: c.ReadPassword, Public: trimmed(c.Public),
 		CacheBytes: int64(c.Cache), IdentityCacheBytes: int64(c.IdentityCache),
 		Relays: trimmed(c.Relay), RelayIsHost: trimmed(c.RelayIsHost), PLC: strings.TrimSpace(c.PLC), PLCExport: strings.TrimSpace(c.PLCExport), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword, DNS: c.DNS,
-		HostLimits: trimmed(c.HostLimit), IgnoreBans: c.IgnoreBans, RelaysOnly: c.RelaysOnly, Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
+		HostLimits: trimmed(c.HostLimit), IgnoreBans: c.IgnoreBans, RelaysOnly: c.RelaysOnly, Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "" || c.SignalCollection != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret, OldSecret: c.OldSecret, Zone: strings.TrimSpace(c.Zone),
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: int64(c.CopyRate), LogBytes: int64(c.LogLimit),
 		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout, FeedAge: c.FeedKeep, FeedBytes: int64(c.FeedSize),
 		BackupTo: strings.TrimSpace(c.BackupTo), BackupEvery: c.BackupEvery, BackupKeep: c.BackupKeep,
-		Apps: p.Apps, Routes: p.Routes,
+		SignalCollection: strings.TrimSpace(c.SignalCollection), Apps: p.Apps, Routes: p.Routes,
 	}
 }
 

@@ -21,7 +21,6 @@ type tapSetting struct {
 var tapSettings = []tapSetting{
 	{"webhook-url", "there are no webhooks, so read /channel with a WebSocket client", true},
 	{"disable-acks", "every event on /channel needs an ack", true},
-	{"signal-collection", "a collection cannot choose the repos, so use --collections on the whole network, or --chosen and `track`", true},
 	{"outbox-only", "a node always follows the stream", true},
 	{"full-network", "the whole network is the default, and --chosen turns that off", false},
 	{"no-replay", "a node always resumes from its cursor", false},

@@ -73,6 +73,8 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		r.hostStatus(x)
 	case "listRepos":
 		r.listRepos(x)
+	case "listReposByCollection":
+		r.listReposByCollection(x)
 	case "getRepo", "getRepoStatus", "getLatestCommit":
 		r.serveRepo(x, endpoint, index)
 	default:

@@ -52,7 +52,7 @@ func (c *Config) env() (*shard.Env, error) {
 	}
 	env := &shard.Env{
 		TempDir: filepath.Join(c.Dir, tempDirName), Logger: c.Logger, Apps: c.Apps,
-		Limits: c.logLimits(), Chosen: c.Chosen, WholeNetwork: c.WholeNetwork, Collections: filter, Pacer: pace.New(),
+		Limits: c.logLimits(), Chosen: c.Chosen, Signal: c.Signal, WholeNetwork: c.WholeNetwork, Collections: filter, Pacer: pace.New(),
 	}
 	if c.SeedFrom != "" {
 		if env.Seed, err = hosts.Name(c.SeedFrom); err != nil {

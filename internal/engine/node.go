@@ -67,6 +67,7 @@ type Config struct {
 	Chosen       bool
 	WholeNetwork bool
 	DIDs         []string
+	Signal       string
 	Collections  []string
 	Exclusions   query.Exclusions
 
@@ -285,6 +286,7 @@ func (n *Node) wire() {
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
 		Relayed: listings{n}.relayed, AreHosts: areHosts,
 		OnTrustedReply: env.Wall.Observe, Chosen: cfg.Chosen,
+		Signal: cfg.Signal, Signalled: func(ctx context.Context, dids []string) error { return n.order(ctx, shard.Introduce, dids) },
 		Logins:     map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
 		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Limits: cfg.HostLimits, LocalRows: n.hostRows, Seed: env.Seed, Net: n.wireFitness(),
 	}, n.cluster, listings{n})

@@ -45,6 +45,9 @@ type Config struct {
 	Discover bool
 	// Chosen, in place of Discover, has a host listed if that takes fewer requests than asking about each of its chosen repos.
 	Chosen bool
+	// Signal, with Chosen, is a collection whose repos are chosen. Signalled is given those that a relay lists, and returns once that is durable.
+	Signal    string
+	Signalled func(ctx context.Context, dids []string) error
 	// IgnoreBans has the hosts that relays ban mirrored like any other.
 	IgnoreBans bool
 	// Relayed takes a page of a relay's listing to the repos' shards, and returns once its

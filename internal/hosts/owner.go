@@ -118,6 +118,7 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 	for _, r := range o.relays {
 		wg.Go(func() { s.discover(ctx, r) })
 		wg.Go(func() { r.readTakedowns(ctx) })
+		wg.Go(func() { r.followSignal(ctx) })
 	}
 
 	<-ctx.Done()

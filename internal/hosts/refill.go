@@ -60,9 +60,9 @@ func (o *owner) relisted(ctx context.Context, key string, forgotten bool) (r Rel
 		}
 	}
 	for _, relay := range o.relays {
-		if state := relay.get(); state.read() || !o.s.cfg.Discover {
+		if whole, failing := relay.listed(); whole {
 			r.RelaysRead++
-		} else if !state.Failing {
+		} else if !failing {
 			r.RelaysReading++
 		}
 	}

@@ -46,6 +46,8 @@ type RelayState struct {
 	Again bool `cbor:"10,keyasint,omitempty"`
 
 	Large []string `cbor:"20,keyasint,omitempty"` // Names of hosts with many accounts
+
+	Signal SignalListing `cbor:"30,keyasint,omitempty"`
 }
 
 func (r RelayState) read() bool { return r.Done && r.Round > r.Gaps }

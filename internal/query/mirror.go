@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"strings"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -50,12 +49,13 @@ const (
 
 // mirrorReads read the repos themselves.
 type mirrorReads struct {
-	record      sizedMethod[RecordRef, atp.Entry]
-	records     sizedMethod[[]RecordRef, []atp.Entry]
-	listRecords sizedMethod[listRecordsRequest, []atp.Entry]
-	describe    sizedMethod[string, Description]
-	listRepos   *rpc.Method[listReposRequest, []RepoInfo]
-	export      *rpc.Stream[exportRequest]
+	record       sizedMethod[RecordRef, atp.Entry]
+	records      sizedMethod[[]RecordRef, []atp.Entry]
+	listRecords  sizedMethod[listRecordsRequest, []atp.Entry]
+	describe     sizedMethod[string, Description]
+	listRepos    *rpc.Method[listReposRequest, []RepoInfo]
+	byCollection *rpc.Method[byCollectionRequest, byCollectionAnswer]
+	export       *rpc.Stream[exportRequest]
 }
 
 // RecordRef names a record.
@@ -102,7 +102,8 @@ func (q *Service) registerMirrorReads() mirrorReads {
 			})
 			return repos, err
 		}),
-		export: rpc.RegisterStream(q.cluster.Calls(), "repo.export", rpc.AnyReplica, q.serveExport),
+		byCollection: OnReplica(q.views, "repo.byCollection", q.findByCollection),
+		export:       rpc.RegisterStream(q.cluster.Calls(), "repo.export", rpc.AnyReplica, q.serveExport),
 	}
 }
 
@@ -257,12 +258,9 @@ func pageSize(limit int) int { return cmp.Or(max(limit, 0), usualPage) }
 // ListRepos returns the loaded repos after a cursor, hidden ones included, and
 // the next cursor, which is "" at the end.
 func (q *Service) ListRepos(ctx context.Context, cursor string, limit int) (repos []RepoInfo, next string, err error) {
-	s := 0
-	if cursor != "" {
-		if !strings.HasPrefix(cursor, "did:") {
-			return nil, "", fmt.Errorf("%w cursor", ErrInvalid)
-		}
-		s = q.cluster.ShardOf(cursor)
+	s, err := q.shardOfCursor(cursor)
+	if err != nil {
+		return nil, "", err
 	}
 	for limit = pageSize(limit); s < q.cluster.Shards(); s, cursor = s+1, "" {
 		page, err := readShard(ctx, q.gate, q.calls.listRepos, s, listReposRequest{cursor, limit - len(repos)})

@@ -18,6 +18,7 @@ import (
 func (s *Server) xrpcRoutes() {
 	s.Mux.HandleFunc("GET /xrpc/com.atproto.sync.getRepo", s.getRepo)
 	s.json("GET /xrpc/com.atproto.sync.listRepos", s.listRepos)
+	s.json("GET /xrpc/com.atproto.sync.listReposByCollection", s.listReposByCollection)
 	s.json("GET /xrpc/com.atproto.sync.getLatestCommit", s.getLatestCommit)
 	s.json("GET /xrpc/com.atproto.sync.getRepoStatus", s.getRepoStatus)
 	s.json("GET /xrpc/com.atproto.repo.getRecord", s.getRecord)
@@ -140,8 +141,9 @@ func (s *Server) getRecord(r *http.Request) (any, error) {
 // listRecords goes from the highest record key down, unless reversed.
 func (s *Server) listRecords(r *http.Request) (any, error) {
 	q := r.URL.Query()
-	if !atp.ValidNSID(q.Get("collection")) {
-		return nil, httpjson.BadRequest("collection must be like app.bsky.feed.post")
+	collection, err := collectionOf(r)
+	if err != nil {
+		return nil, err
 	}
 	ascending, err := strconv.ParseBool(q.Get("reverse"))
 	if err != nil && q.Get("reverse") != "" {
@@ -152,7 +154,7 @@ func (s *Server) listRecords(r *http.Request) (any, error) {
 		return nil, err
 	}
 	return readRepo(s, r, "repo", func(ctx context.Context, did string) (any, error) {
-		entries, err := s.node.ListRecords(ctx, did, q.Get("collection"), q.Get("cursor"), limit, !ascending)
+		entries, err := s.node.ListRecords(ctx, did, collection, q.Get("cursor"), limit, !ascending)
 		reply := struct {
 			Cursor  string   `json:"cursor,omitempty"`
 			Records []record `json:"records"`

@@ -68,6 +68,8 @@ type Env struct {
 
 	// Chosen limits the mirror to repos that the operator added.
 	Chosen bool
+	// Signal, if set, is a collection whose repos are chosen too.
+	Signal string
 	// WholeNetwork lifts that limit from a shard that has had it.
 	WholeNetwork bool
 	// Collections are those of a new shard.

@@ -226,6 +226,7 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 		if r.Served() {
 			l.env.Sightings.Relayed(r.Host, l.env.notAhead(ev.Rev))
 		}
+		r.TrackIfSignalled(w, l.env.Signal, ev)
 		r.takeCommit(w, ev, f)
 	}
 }

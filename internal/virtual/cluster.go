@@ -81,6 +81,7 @@ type cluster struct {
 	nodes  []*node
 	relays []string
 	chosen []string // the DIDs to mirror, or none for the whole network
+	signal string   // a collection that chooses repos
 	mends  []func() // of the partitions
 }
 
@@ -101,7 +102,7 @@ func (c *cluster) config(index int) atmirror.Config {
 	if founders.Zones > 0 {
 		cfg.Zone = nodes.Zone(index, founders.Zones)
 	}
-	cfg.DIDs, cfg.WholeNetwork = c.chosen, len(c.chosen) == 0
+	cfg.DIDs, cfg.SignalCollection, cfg.WholeNetwork = c.chosen, c.signal, len(c.chosen) == 0 && c.signal == ""
 	for i := range founders.Nodes {
 		cfg.Join = append(cfg.Join, peerAddress(i))
 	}
