@@ -88,6 +88,8 @@ type Config struct {
 	FeedBytes int64
 	// TapAckTimeout is how long /channel waits for an ack before it sends an event again. Zero means a minute.
 	TapAckTimeout time.Duration
+	// TapWebhook, if set, is a URL to which the events are posted in place of the channel, with the Password.
+	TapWebhook string
 
 	// Chosen mirrors only the repos in DIDs and those given to [Engine.Track].
 	// A list of DIDs implies it.
@@ -183,7 +185,7 @@ func (c Config) Validate() error {
 	if c.PLCExport != "" {
 		errs = append(errs, checkURL("PLC directory for the export", c.PLCExport, "https", "http"))
 	}
-	errs = append(errs, hosts.CheckContact(c.Contact), hosts.CheckLimits(c.HostLimits), hosts.CheckSignal(c.SignalCollection), c.access().Validate(), c.schedule().Check())
+	errs = append(errs, hosts.CheckContact(c.Contact), hosts.CheckLimits(c.HostLimits), hosts.CheckSignal(c.SignalCollection), c.access().Validate(), c.schedule().Check(), tap.Webhook{URL: c.TapWebhook}.Check())
 	if len(c.Public) > 0 {
 		routes := server.Routes()
 		tap.ListRoutes(routes)
@@ -255,7 +257,8 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 		return nil, err
 	}
 	tapFilter, _ := collections.Parse(cfg.TapCollections) // Validate has checked it.
-	channel := tap.New(tap.Config{Collections: tapFilter, AckTimeout: cfg.TapAckTimeout, Logger: cfg.Logger})
+	webhook := tap.Webhook{URL: cfg.TapWebhook, Password: cfg.Password, Net: on.Net}
+	channel := tap.New(tap.Config{Collections: tapFilter, AckTimeout: cfg.TapAckTimeout, Webhook: webhook, Logger: cfg.Logger})
 	inner := cfg.engine()
 	inner.FS, inner.Net, inner.Clock = on.FS, on.Net, on.Clock
 	inner.Versions, inner.OnWrite = on.Versions, on.OnWrite
@@ -292,6 +295,7 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 		cfg.Routes(srv.Mux.Apps, e)
 	}
 	listener.Serve(srv)
+	channel.StartWebhook()
 	return e, nil
 }
 

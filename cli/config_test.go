@@ -133,10 +133,10 @@ func TestTapsSettingsAreExplained(t *testing.T) {
 		require.ErrorContains(t, err, s.instead)
 	}
 	for entry, want := range map[string]string{
-		"TAP_WEBHOOK_URL=http://127.0.0.1:3": "no webhooks",
-		"TAP_DISABLE_ACKS=true":              "needs an ack",
-		"TAP_FULL_NETWORK=false":             "--chosen",
-		"TAP_ADMIN_PASSWORD=hunter2":         "ATMIRROR_PASSWORD",
+		"TAP_WEBHOOK_URL=127.0.0.1:3": "with its scheme",
+		"TAP_DISABLE_ACKS=true":       "needs an ack",
+		"TAP_FULL_NETWORK=false":      "--chosen",
+		"TAP_ADMIN_PASSWORD=hunter2":  "ATMIRROR_PASSWORD",
 	} {
 		name, value, _ := strings.Cut(entry, "=")
 		t.Setenv(name, value)

@@ -54,6 +54,7 @@ type runCmd struct {
 
 	TapCollections []string      `group:"Tap" env:"ATMIRROR_TAP_COLLECTIONS,TAP_COLLECTION_FILTERS" placeholder:"NSID" help:"Send only these collections on /channel."`
 	TapAckTimeout  time.Duration `group:"Tap" env:"ATMIRROR_TAP_ACK_TIMEOUT,TAP_RETRY_TIMEOUT" placeholder:"TIME" help:"Wait for an ack on /channel before an event is sent again (default 1m)."`
+	TapWebhook     string        `group:"Tap" env:"ATMIRROR_TAP_WEBHOOK,TAP_WEBHOOK_URL" placeholder:"URL" help:"Post each event to this URL, with the password, in place of /channel."`
 
 	BackupTo    string        `group:"Backups" placeholder:"URL" help:"Keep backups and exclusions in this folder, like s3://bucket/mirror."`
 	BackupEvery time.Duration `group:"Backups" placeholder:"TIME" help:"Time from one backup to the next (default 24h)."`
@@ -117,7 +118,7 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 		HostLimits: trimmed(c.HostLimit), IgnoreBans: c.IgnoreBans, RelaysOnly: c.RelaysOnly, Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "" || c.SignalCollection != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret, OldSecret: c.OldSecret, Zone: strings.TrimSpace(c.Zone),
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: int64(c.CopyRate), LogBytes: int64(c.LogLimit),
-		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout, FeedAge: c.FeedKeep, FeedBytes: int64(c.FeedSize),
+		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout, TapWebhook: strings.TrimSpace(c.TapWebhook), FeedAge: c.FeedKeep, FeedBytes: int64(c.FeedSize),
 		BackupTo: strings.TrimSpace(c.BackupTo), BackupEvery: c.BackupEvery, BackupKeep: c.BackupKeep,
 		SignalCollection: strings.TrimSpace(c.SignalCollection), Apps: p.Apps, Routes: p.Routes,
 	}

@@ -19,7 +19,6 @@ type tapSetting struct {
 }
 
 var tapSettings = []tapSetting{
-	{"webhook-url", "there are no webhooks, so read /channel with a WebSocket client", true},
 	{"disable-acks", "every event on /channel needs an ack", true},
 	{"outbox-only", "a node always follows the stream", true},
 	{"full-network", "the whole network is the default, and --chosen turns that off", false},
@@ -30,6 +29,7 @@ var tapSettings = []tapSetting{
 	{"plc-url", "use --plc", false},
 	{"admin-password", "use ATMIRROR_PASSWORD", false},
 	{"collection-filters", "use --tap-collections", false},
+	{"webhook-url", "use --tap-webhook", false},
 	{"retry-timeout", "use --tap-ack-timeout", false},
 	{"metrics-listen", "/metrics is served on --listen", false},
 }

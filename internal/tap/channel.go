@@ -39,7 +39,10 @@ var upgrader = websocket.Upgrader{
 // serveChannel ends a connection by dropping it. The npm client comes back after
 // that, but takes a close frame or an HTTP error as final.
 func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
-	if !websocket.IsWebSocketUpgrade(r) {
+	if s.cfg.Webhook.URL != "" {
+		httpjson.WriteError(w, httpjson.BadRequest("/channel is closed, since this node posts its events to a webhook"))
+		return
+	} else if !websocket.IsWebSocketUpgrade(r) {
 		httpjson.WriteError(w, httpjson.BadRequest("/channel is a WebSocket"))
 		return
 	}
@@ -57,24 +60,11 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 	abort := context.AfterFunc(ctx, detach)
 	events, err := s.attach(attached)
 	abort()
-	if rewound := errors.Is(err, changelog.ErrRewound); rewound || errors.Is(err, changelog.ErrRestored) {
-		why := feed.AfterRestore(Consumer)
-		if rewound {
-			why = feed.AfterTrust(Consumer)
-		}
+	if why := s.refusal(ctx, err); why != nil {
 		s.cfg.Logger.Error("/channel cannot go on", "err", why)
-		httpjson.WriteError(w, httpjson.Errorf(http.StatusGone, "Restored", "%s", why))
-		return
-	} else if errors.Is(err, changelog.ErrLapsed) || errors.Is(err, changelog.ErrConsumerDiffers) {
-		s.cfg.Logger.Error("/channel cannot go on", "err", err)
-		httpjson.WriteError(w, httpjson.Errorf(http.StatusGone, "CursorLapsed", "%v; `atmirror consumers drop %s` starts the channel again from snapshots", err, Consumer))
+		httpjson.WriteError(w, why)
 		return
 	} else if err != nil {
-		if empty := s.checkKept(ctx); empty != nil && errors.Is(err, changelog.ErrUnknownConsumer) {
-			s.cfg.Logger.Error("/channel cannot begin", "err", empty)
-			httpjson.WriteError(w, httpjson.BadRequest("--tap-collections: %v", empty))
-			return
-		}
 		panic(http.ErrAbortHandler)
 	}
 	conn, err := upgrader.Upgrade(w, r, nil)
@@ -100,6 +90,23 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 	detach()
 	sending.Wait()
 	c.current.Load().Close()
+}
+
+// refusal explains a hub's error that needs an operator. It is nil for any other.
+func (s *Service) refusal(ctx context.Context, err error) error {
+	switch {
+	case errors.Is(err, changelog.ErrRewound):
+		return httpjson.Errorf(http.StatusGone, "Restored", "%s", feed.AfterTrust(Consumer))
+	case errors.Is(err, changelog.ErrRestored):
+		return httpjson.Errorf(http.StatusGone, "Restored", "%s", feed.AfterRestore(Consumer))
+	case errors.Is(err, changelog.ErrLapsed), errors.Is(err, changelog.ErrConsumerDiffers):
+		return httpjson.Errorf(http.StatusGone, "CursorLapsed", "%v; `atmirror consumers drop %s` starts the channel again from snapshots", err, Consumer)
+	case errors.Is(err, changelog.ErrUnknownConsumer):
+		if empty := s.checkKept(ctx); empty != nil {
+			return httpjson.BadRequest("--tap-collections: %v", empty)
+		}
+	}
+	return nil
 }
 
 type connection struct {

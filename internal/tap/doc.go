@@ -14,4 +14,6 @@
 // over in each shard, which ends any other. The node that a client connects to only
 // passes on bytes: finished WebSocket frames one way, and batches of acks the other.
 // When the hub moves, it attaches to the new one and the client keeps its connection.
+//
+// A [Webhook] takes the clients' place. The hub's own node posts the events.
 package tap

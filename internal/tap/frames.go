@@ -1,8 +1,10 @@
 package tap
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
+	"strconv"
 )
 
 // The first byte of a WebSocket frame that is a whole message.
@@ -40,4 +42,22 @@ func frameSize(frames []byte) int {
 		return 10 + int(binary.BigEndian.Uint64(frames[2:]))
 	}
 	return 2 + int(frames[1])
+}
+
+// frameEvent returns the event in one such frame.
+func frameEvent(frame []byte) []byte {
+	switch frame[1] {
+	case length16:
+		return frame[4:]
+	case length64:
+		return frame[10:]
+	}
+	return frame[2:]
+}
+
+func frameID(frame []byte) uint64 {
+	_, rest, _ := bytes.Cut(frame, []byte(idPrefix))
+	digits, _, _ := bytes.Cut(rest, []byte(","))
+	id, _ := strconv.ParseUint(string(digits), 10, 64)
+	return id
 }

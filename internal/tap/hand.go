@@ -1,9 +1,7 @@
 package tap
 
 import (
-	"bytes"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 )
@@ -41,10 +39,7 @@ func (h *hand) locked(fn func()) {
 func (h *hand) sent(frame []byte, firstRound bool) {
 	h.locked(func() {
 		if h.heed || firstRound {
-			_, rest, _ := bytes.Cut(frame, []byte(idPrefix))
-			digits, _, _ := bytes.Cut(rest, []byte(","))
-			id, _ := strconv.ParseUint(string(digits), 10, 64)
-			h.ids = append(h.ids[max(0, len(h.ids)-keptIDs):], id)
+			h.ids = append(h.ids[max(0, len(h.ids)-keptIDs):], frameID(frame))
 		}
 	})
 }

@@ -266,10 +266,10 @@ func (q *queue) setLocked(r *run, to state) {
 	}
 }
 
-func pop(runs *[]*run) *run {
-	r := (*runs)[0]
-	(*runs)[0], *runs = nil, (*runs)[1:]
-	return r
+func pop[T any](list *[]*T) *T {
+	first := (*list)[0]
+	(*list)[0], *list = nil, (*list)[1:]
+	return first
 }
 
 // await returns once there may be something to take, or false once c has left.
@@ -289,11 +289,7 @@ func (q *queue) take(c *client, dst []byte, now time.Time) []byte {
 	for _, from := range []*[]*run{&q.urgent, &q.bulk} {
 		for !c.gone && len(*from) > 0 && len(dst) < batchBytes {
 			if r := pop(from); r.state == ready {
-				if r.client == nil {
-					r.since = now
-				}
-				r.client, r.sentAt = c, now
-				q.setLocked(r, sent)
+				q.sendLocked(r, c, now)
 				for _, frame := range r.events {
 					dst, c.taken = append(dst, frame...), c.taken+uint64(len(frame))
 				}
@@ -304,20 +300,34 @@ func (q *queue) take(c *client, dst []byte, now time.Time) []byte {
 	return dst
 }
 
+func (q *queue) sendLocked(r *run, c *client, now time.Time) {
+	if r.client == nil {
+		r.since = now
+	}
+	r.client, r.sentAt = c, now
+	q.setLocked(r, sent)
+}
+
+// unackedLocked returns an event's run and its place there, or nil unless it has been sent and awaits an ack.
+func (q *queue) unackedLocked(id uint64) (*run, uint64) {
+	shards := uint64(len(q.windows))
+	runs, slot := q.windows[id%shards].runs, id/shards
+	if next, _ := slices.BinarySearchFunc(runs, slot+1, func(r *run, slot uint64) int { return cmp.Compare(r.first, slot) }); next > 0 {
+		r := runs[next-1]
+		if i := slot - r.first; r.client != nil && i < uint64(len(r.events)) && r.events[i] != nil {
+			return r, i
+		}
+	}
+	return nil, 0
+}
+
 // ack takes acks from any client. One for an event that this queue has not sent
 // is ignored: the events before it are being repeated, so it must be too.
 func (q *queue) ack(ids []uint64) (unacked int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	shards := uint64(len(q.windows))
 	for _, id := range ids {
-		runs, slot := q.windows[id%shards].runs, id/shards
-		next, _ := slices.BinarySearchFunc(runs, slot+1, func(r *run, slot uint64) int { return cmp.Compare(r.first, slot) })
-		if next == 0 {
-			continue
-		}
-		r := runs[next-1]
-		if i := slot - r.first; r.client != nil && i < uint64(len(r.events)) && r.events[i] != nil {
+		if r, i := q.unackedLocked(id); r != nil {
 			r.events[i] = nil
 			q.unacked--
 			if c := r.client; c.workingAt == 0 {

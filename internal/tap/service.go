@@ -33,6 +33,7 @@ type Config struct {
 	Collections collections.Filter
 	// AckTimeout is how long an event may go without an ack before it is sent again. Zero means a minute.
 	AckTimeout time.Duration
+	Webhook    Webhook
 	Logger     *slog.Logger
 }
 
@@ -51,6 +52,8 @@ type Service struct {
 	hub      atomic.Pointer[hub] // the last one started here
 	// recent has each hub of this node whose events may still be on their way to a client.
 	recent sync.Map
+
+	stopWebhook func() // nil without one
 }
 
 // New returns a service. Pass its Register to the engine's configuration.
@@ -80,6 +83,9 @@ func ListRoutes(mux Mux) { (&Service{node: new(engine.Node)}).Routes(mux) }
 
 // Close saves the last acks. Call it before the node's Close.
 func (s *Service) Close() {
+	if s.stopWebhook != nil {
+		s.stopWebhook()
+	}
 	s.starting.Lock()
 	defer s.starting.Unlock()
 	s.closed = true

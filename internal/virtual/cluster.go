@@ -77,12 +77,13 @@ type cluster struct {
 	crashed  func(error)
 	upgraded atomic.Bool
 
-	mu     sync.Mutex
-	nodes  []*node
-	relays []string
-	chosen []string // the DIDs to mirror, or none for the whole network
-	signal string   // a collection that chooses repos
-	mends  []func() // of the partitions
+	mu      sync.Mutex
+	nodes   []*node
+	relays  []string
+	chosen  []string // the DIDs to mirror, or none for the whole network
+	signal  string   // a collection that chooses repos
+	webhook string
+	mends   []func() // of the partitions
 }
 
 func httpAddress(index int) string { return fmt.Sprintf("127.250.0.%d:2480", index+1) }
@@ -98,6 +99,9 @@ func (c *cluster) config(index int) atmirror.Config {
 		AllowNet: []netip.Prefix{netip.MustParsePrefix(c.world.AllowNet())}, Shards: founders.Shards,
 		Replicas: m.Replicas, DeadAfter: m.DeadAfter.D(), LogBytes: m.LogBytes, CacheBytes: m.CacheBytes, IdentityCacheBytes: 1 << 20,
 		PeerListen: peerAddress(index), Secret: "a secret for tests only",
+	}
+	if c.webhook != "" {
+		cfg.TapWebhook = fmt.Sprint(c.webhook, index)
 	}
 	if founders.Zones > 0 {
 		cfg.Zone = nodes.Zone(index, founders.Zones)

@@ -1,0 +1,188 @@
+package tap
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/larkfeed/atmirror/internal/machine"
+	"github.com/larkfeed/atmirror/internal/nodeapi"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+const (
+	// postsAtOnce bounds the requests that an app has to answer. Tap has no bound.
+	postsAtOnce = 128
+	postTimeout = 30 * time.Second
+	// While an app fails every request, each is followed by downPause. Retries alone would flood it, with one for each waiting event.
+	downPause = time.Second
+	// maxReplyBytes is how much of a reply is read to keep its connection.
+	maxReplyBytes = 64 << 10
+)
+
+// Webhook has each event posted to an app, in place of the channel. A reply of 2xx is its ack.
+type Webhook struct {
+	URL string
+	// Password, if set, is sent as the user admin's, unless the URL has a user of its own.
+	Password string
+	// Net defaults to TCP.
+	Net machine.Network
+}
+
+// Check leaves the URL out of its error, since it may hold a secret.
+func (w Webhook) Check() error {
+	if u, err := url.Parse(w.URL); w.URL != "" && (err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https") {
+		return errors.New("the webhook needs a URL with its scheme, like http://localhost:3000/webhook")
+	}
+	return nil
+}
+
+// StartWebhook does nothing without one. Call it once the node has started.
+func (s *Service) StartWebhook() {
+	if s.cfg.Webhook.URL == "" {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	s.stopWebhook = func() { cancel(); running.Wait() }
+	running.Go(func() {
+		refusals := rate.Sometimes{Interval: time.Minute}
+		for syncx.Sleep(ctx, auditEvery) {
+			if why := s.refusal(ctx, s.postWhileHome(ctx)); why != nil {
+				refusals.Do(func() { s.cfg.Logger.Error("the webhook cannot go on", "err", why) })
+			}
+		}
+	})
+}
+
+// postWhileHome runs the hub, if that falls to this node, and posts its events until it stops.
+func (s *Service) postWhileHome(ctx context.Context) error {
+	home := 0
+	if _, err := s.lookWithin(ctx, home, lookPatience); err != nil {
+		home = firstOf(s.look.CallWithin(ctx, struct{}{}, lookPatience), home)
+	}
+	h, err := s.ownHub(ctx, home)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { h.stop(ctx.Err()) })()
+	p := newPoster(s.cfg, h.queue)
+	var renewing sync.WaitGroup
+	renewing.Go(func() { s.renew(h, p) })
+	p.run(h.ctx)
+	renewing.Wait()
+	return context.Cause(h.ctx)
+}
+
+func (s *Service) lookWithin(ctx context.Context, shard int, patience time.Duration) (shardState, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return s.look.Call(ctx, shard, struct{}{})
+}
+
+// renew lets a hub post only while its home has lately named it as the consumer's holder, and not before its predecessor's
+// lease has run out. A node that is cut off, or wakes from a pause, must not post old events after their successors.
+func (s *Service) renew(h *hub, p *poster) {
+	for since := (time.Time{}); h.ctx.Err() == nil; syncx.Sleep(h.ctx, renewEvery) {
+		asked := time.Now()
+		own, _ := h.sub.Connection(h.home)
+		switch state, err := s.lookWithin(h.ctx, h.home, leaseFor); {
+		case err != nil || own.Opened == 0 || state.Holder != own:
+		case since.IsZero():
+			since = time.Now()
+		case time.Since(since) >= leaseFor:
+			p.renewed.Store(&asked)
+		}
+	}
+}
+
+// poster is the only client of one queue.
+type poster struct {
+	cfg     Config
+	outbox  *outbox
+	client  http.Client
+	renewed atomic.Pointer[time.Time]
+	// failures counts the requests since the last that succeeded.
+	failures atomic.Int64
+	warnings rate.Sometimes
+}
+
+func newPoster(cfg Config, q *queue) *poster {
+	p := &poster{cfg: cfg, outbox: newOutbox(q), warnings: rate.Sometimes{Interval: slowestRetry}, client: http.Client{
+		Timeout: postTimeout,
+		// Most redirects turn a POST into a GET, whose 200 would ack an event that nobody has seen.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: postsAtOnce, IdleConnTimeout: postTimeout, TLSHandshakeTimeout: postTimeout, ForceAttemptHTTP2: true,
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return cmp.Or(cfg.Webhook.Net, machine.TCP).Dial(ctx, &net.Dialer{Timeout: postTimeout}, address)
+			},
+		},
+	}}
+	p.renewed.Store(new(time.Time))
+	return p
+}
+
+func (p *poster) run(ctx context.Context) {
+	defer p.client.CloseIdleConnections()
+	context.AfterFunc(ctx, p.outbox.close)
+	var posting sync.WaitGroup
+	for range postsAtOnce {
+		posting.Go(func() {
+			for d := p.outbox.take(); d != nil && p.awaitLease(ctx); d = p.outbox.take() {
+				p.deliver(ctx, d)
+			}
+		})
+	}
+	posting.Wait()
+}
+
+func (p *poster) awaitLease(ctx context.Context) bool {
+	for time.Since(*p.renewed.Load()) > leaseFor && syncx.Sleep(ctx, reattachWait) {
+	}
+	return ctx.Err() == nil
+}
+
+func (p *poster) deliver(ctx context.Context, d *delivery) {
+	if err := p.post(ctx, d.event); err == nil {
+		p.failures.Store(0)
+		p.outbox.ack(d)
+	} else if ctx.Err() == nil {
+		p.warnings.Do(func() { p.cfg.Logger.Warn("the webhook has failed, and is tried again", "id", d.id, "err", err) })
+		if p.outbox.retry(d); p.failures.Add(1) > postsAtOnce {
+			syncx.Sleep(ctx, downPause)
+		}
+	}
+}
+
+func (p *poster) post(ctx context.Context, event []byte) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, p.cfg.Webhook.URL, bytes.NewReader(event))
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	if req.URL.User == nil && p.cfg.Webhook.Password != "" {
+		req.SetBasicAuth(nodeapi.AdminUser, p.cfg.Webhook.Password)
+	}
+	resp, err := p.client.Do(req)
+	if err != nil {
+		return errors.Unwrap(err) // The outer one adds only the URL.
+	}
+	defer resp.Body.Close()
+	_, _ = io.CopyN(io.Discard, resp.Body, maxReplyBytes)
+	if resp.StatusCode/100 != 2 {
+		return fmt.Errorf("it answers with status %d", resp.StatusCode)
+	}
+	return nil
+}
