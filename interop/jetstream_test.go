@@ -62,11 +62,12 @@ func (a *jetstreamApp) catchUp() {
 func TestJetstreamClientMissesNothingAcrossAFailover(t *testing.T) {
 	t.Parallel()
 	node := testenv.InstallPackages(t, "testdata/jetstream")
-	s := startSimulated(t, sim.Config{Seed: 5, Traffic: steady(300), Directory: sim.DirectoryConfig{Handles: true}, Repos: sim.ReposConfig{Count: 60, MaxRecords: 200, Active: 30, ActiveRecords: 50}}, 3, "--public", "/subscribe")
+	s := startSimulated(t, sim.Config{Seed: 5, Traffic: steady(300), Directory: sim.DirectoryConfig{Handles: true}, Repos: sim.ReposConfig{Count: 60, MaxRecords: 200, Active: 30, ActiveRecords: 50}}, 3, "--public", "/subscribe,/xrpc/")
 	s.awaitLoad()
+	time.Sleep(time.Second) // A seq from the mirror's first second is too old.
 	var apps []*jetstreamApp
-	for _, frames := range []string{"plain", "deflated"} {
-		a := &jetstreamApp{t: t, journal: filepath.Join(t.TempDir(), "events"), deflate: frames != "plain", held: heldRecords{}, kinds: map[string]int{}, byNode: map[int]int{}}
+	for _, frames := range []string{"plain", "deflated", "zstd"} {
+		a := &jetstreamApp{t: t, journal: filepath.Join(t.TempDir(), "events"), deflate: frames == "deflated", held: heldRecords{}, kinds: map[string]int{}, byNode: map[int]int{}}
 		for i := range s.net.NumRepos() {
 			records, _ := s.net.Repo(i).Records(s.net.Repo(i).State().Rev)
 			for r := range records {
@@ -77,7 +78,11 @@ func TestJetstreamClientMissesNothingAcrossAFailover(t *testing.T) {
 		for _, n := range s.nodes {
 			args = append(args, strings.Replace(n.URL, "http", "ws", 1)+"/subscribe")
 		}
-		testenv.Start(t, node.Command(t, "testdata/jetstream/client.mjs", args...))
+		script := "testdata/jetstream/client.mjs"
+		if frames == "zstd" {
+			script = "testdata/jetstream/v2.mjs"
+		}
+		testenv.Start(t, node.Command(t, script, args...))
 		apps = append(apps, a)
 	}
 	awaitAll := func(what string, check func(*jetstreamApp) error) {

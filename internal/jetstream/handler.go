@@ -8,21 +8,16 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/gorilla/websocket"
 
-	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
-
-// Path is where clients connect.
-const Path = "/subscribe"
 
 const (
 	// pingEvery keeps proxies from closing a quiet stream, and finds the clients that have gone.
@@ -51,7 +46,7 @@ type Node interface {
 	TailChanges(ctx context.Context, shard int, after uint64, wait time.Duration) (changelog.Tail, error)
 }
 
-// Handler serves [Path]. Its caller checks the origin and the password. A
+// Handler serves [Path] and [EventsPath]. Its caller checks the origin and the password. A
 // connection ends with its request's context.
 type Handler struct {
 	Feed   *feed.Service
@@ -61,27 +56,41 @@ type Handler struct {
 	clock clock
 }
 
-func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	req, err := parseRequest(r)
-	if err != nil {
-		httpjson.WriteError(w, httpjson.Errorf(http.StatusBadRequest, "InvalidRequest", "%v", err))
-		return
-	}
-	s := &session{feed: h.Feed, claim: memory.ClaimOf(r.Context()), socket: new(batchedConn), updates: make(chan selection)}
-	s.deflates = strings.Contains(strings.Join(r.Header.Values("Sec-WebSocket-Extensions"), ","), "permessage-deflate")
-	s.unsent, s.stamp = req.start(time.Now())
-	var header http.Header
-	if req.cursor != 0 {
+// protocol is what the two differ in, once a connection is open.
+type protocol interface {
+	// appendEvent is given a position below which nothing is left to send. It appends nothing for an event that is not wanted.
+	appendEvent(dst []byte, e *event, unsent uint64) ([]byte, error)
+	write(conn *websocket.Conn, message []byte) error
+	// read returns the filter that a client's message asks for, if any.
+	read(message []byte) (*filter, error)
+	// lapsed comes before the close frame.
+	lapsed(conn *websocket.Conn)
+}
+
+// newSession is for a client that is to be sent everything from a position on.
+func (h *Handler) newSession(r *http.Request, p protocol, from uint64, resumes bool) *session {
+	s := &session{protocol: p, feed: h.Feed, claim: memory.ClaimOf(r.Context()), socket: new(batchedConn), updates: make(chan selection), unsent: from}
+	if resumes {
 		s.cursor, s.lostUntil = h.clamp(r.Context())
 	}
-	if s.lostUntil != 0 && s.lostUntil >= s.unsent { // The protocol has no message for that.
-		header = http.Header{LostHeader: {strconv.FormatUint(s.lostUntil, 10)}}
-		h.Logger.Warn("the change log lacks events after a Jetstream client's cursor", "client", r.RemoteAddr, "cursor", req.cursor)
+	if s.misses() {
+		h.Logger.Warn("the change log lacks events after a Jetstream client's cursor", "client", r.RemoteAddr, "cursor", from)
 	}
-	upgrader := websocket.Upgrader{EnableCompression: true, CheckOrigin: func(*http.Request) bool { return true }}
-	if s.conn, err = upgrader.Upgrade(batchingWriter{w, s.socket}, r, header); err != nil {
-		return // Upgrade has replied.
-	}
+	return s
+}
+
+// misses reports whether the log lacks some of what a new session is to send.
+func (s *session) misses() bool { return s.lostUntil != 0 && s.lostUntil >= s.unsent }
+
+// upgrade has replied if it fails.
+func (s *session) upgrade(w http.ResponseWriter, r *http.Request, upgrader websocket.Upgrader, header http.Header) bool {
+	var err error
+	upgrader.CheckOrigin = func(*http.Request) bool { return true }
+	s.conn, err = upgrader.Upgrade(batchingWriter{w, s.socket}, r, header)
+	return err == nil
+}
+
+func (h *Handler) serve(r *http.Request, s *session, req request) {
 	defer h.clock.use(h.Node)()
 	ctx, cancel := context.WithCancelCause(r.Context())
 	// Break a write that is blocked on a client who does not read.
@@ -96,6 +105,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	cancel(s.run(ctx))
 	if err := context.Cause(ctx); errors.Is(err, changelog.ErrLapsed) {
 		h.Logger.Warn("a Jetstream client misses events", "client", r.RemoteAddr, "reason", err)
+		s.protocol.lapsed(s.conn)
 		s.sayWhy(errLapsed)
 	} else if !errors.Is(err, errHungUp) {
 		h.Logger.Debug("Jetstream connection ended", "reason", err)
@@ -112,18 +122,18 @@ type selection struct {
 }
 
 type session struct {
-	feed    *feed.Service
-	claim   *memory.Claim
-	socket  *batchedConn
-	conn    *websocket.Conn
-	updates chan selection
+	protocol protocol
+	feed     *feed.Service
+	claim    *memory.Claim
+	socket   *batchedConn
+	conn     *websocket.Conn
+	updates  chan selection
 	// deflates is set if the client has offered compression.
 	deflates bool
 
 	// Everything up to cursor has been sent, and so has everything before the position unsent.
 	cursor feed.Cursor
 	unsent uint64
-	stamp  uint64 // the last time_us
 	// lostUntil is the position up to which the handshake has owned up to missing events.
 	lostUntil uint64
 }
@@ -153,7 +163,7 @@ func (s *session) readUpdates(ctx context.Context, req request) error {
 		if err := s.claim.Take(ctx, parsing); err != nil {
 			return err
 		}
-		if f, err := parseUpdate(data); err != nil {
+		if f, err := s.protocol.read(data); err != nil {
 			return fmt.Errorf("%w: %w", errBadUpdate, err)
 		} else if f != nil {
 			replace(*f)
@@ -253,23 +263,25 @@ func (s *session) write(ctx context.Context, events []event, maxBytes int) error
 	}
 	size, largest := int64(batchBytes), 0
 	for _, e := range events {
-		size, largest = size+int64(len(e.rest)), max(largest, len(e.did)+len(e.rest))
+		size, largest = size+int64(len(e.fields)), max(largest, len(e.did)+len(e.fields))
 	}
-	if size += int64(largest); s.deflates {
+	if size += 2 * int64(largest); s.deflates { // A message, and its compressed form.
 		size += deflateBytes
 	}
 	if err := s.claim.Take(ctx, size); err != nil {
 		return fmt.Errorf("%w: %w", errNotSent, err)
 	}
 	defer s.claim.Add(-size)
+	var unwritable error
 	writeAll := func() error {
 		var message []byte
-		for _, e := range events {
-			s.stamp = nextStamp(s.stamp, min(s.unsent, e.at))
-			if message = e.appendJSON(message[:0], s.stamp); maxBytes > 0 && len(message) > maxBytes {
+		for i := range events {
+			if message, unwritable = s.protocol.appendEvent(message[:0], &events[i], min(s.unsent, events[i].at)); unwritable != nil {
+				break
+			} else if len(message) == 0 || maxBytes > 0 && len(message) > maxBytes {
 				continue
 			}
-			if err := s.conn.WriteMessage(websocket.TextMessage, message); err != nil {
+			if err := s.protocol.write(s.conn, message); err != nil {
 				return err
 			}
 		}
@@ -278,7 +290,7 @@ func (s *session) write(ctx context.Context, events []event, maxBytes int) error
 	if err := feed.Send(s.conn, s.claim, func() error { return s.socket.batch(writeAll) }); err != nil {
 		return fmt.Errorf("%w: %w", errHungUp, err)
 	}
-	return nil
+	return unwritable
 }
 
 func (s *session) sayWhy(err error) {

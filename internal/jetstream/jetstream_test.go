@@ -119,7 +119,11 @@ func serve(t testing.TB, down int) *fixture {
 		defer running.Done()
 		claim := pool.OpenForStranger()
 		defer claim.Close()
-		handler.ServeHTTP(w, r.WithContext(memory.WithClaim(r.Context(), claim)))
+		respond := handler.ServeHTTP
+		if r.URL.Path == EventsPath {
+			respond = handler.ServeEvents
+		}
+		respond(w, r.WithContext(memory.WithClaim(r.Context(), claim)))
 	}))
 	t.Cleanup(func() { server.Close(); running.Wait() })
 	return &fixture{node, t, "ws" + strings.TrimPrefix(server.URL, "http") + "?", pool}
@@ -323,10 +327,13 @@ func BenchmarkReplay(b *testing.B) {
 	for i := range events {
 		f.commit(i%4, create(like, fmt.Sprint(i), strings.Repeat(atp.SumCID(atp.CodecCBOR, []byte{byte(i)}).String(), 3)))
 	}
-	for _, frames := range []string{"plain", "deflate"} {
+	f.url = strings.TrimSuffix(f.url, "?")
+	for frames, address := range map[string]string{
+		"plain": "?cursor=1", "deflate": "?cursor=1&deflate", "v2": EventsPath + "?cursor=0", "zstd": fmt.Sprint(EventsPath, "?cursor=0&zstdDictionary=", ownDictionary().id),
+	} {
 		b.Run(frames, func(b *testing.B) {
 			for b.Loop() {
-				c := f.dial("cursor=1&" + frames)
+				c := f.dial(address)
 				for range events {
 					_, _, err := c.NextReader()
 					require.NoError(b, err)

@@ -12,17 +12,17 @@ import (
 
 const timeLayout = "2006-01-02T15:04:05.000Z"
 
-// event is a message but for its time_us, which is known only when it is sent.
-type event struct {
-	at   uint64 // its entry's position
-	did  string
-	rest []byte // from "kind" on
-}
+const (
+	kindCommit   = "commit"
+	kindIdentity = "identity"
+	kindAccount  = "account"
+)
 
-func (e *event) appendJSON(dst []byte, stamp uint64) []byte {
-	dst = feed.AppendString(append(dst, `{"did":`...), e.did)
-	dst = strconv.AppendUint(append(dst, `,"time_us":`...), stamp, 10)
-	return append(dst, e.rest...)
+// event is the part of a message that both protocols share.
+type event struct {
+	at        uint64 // its entry's position
+	did, kind string
+	fields    []byte // of its kind, as JSON without the braces
 }
 
 func render(_ int, items []changelog.Item) (events []event, err error) {
@@ -36,19 +36,19 @@ func render(_ int, items []changelog.Item) (events []event, err error) {
 		if err != nil {
 			return nil, err
 		}
-		add := func(longer []byte) {
-			events, buf = append(events, event{item.At, part.DID, longer[len(buf):]}), longer
+		add := func(kind string, longer []byte) {
+			events, buf = append(events, event{item.At, part.DID, kind, longer[len(buf):]}), longer
 		}
 		switch {
 		case part.Kind == app.Commit || part.Kind == app.Snapshot:
-			if err := part.EachOp(func(op *atp.Op) { add(appendCommit(buf, part.Rev, op)) }); err != nil {
+			if err := part.EachOp(func(op *atp.Op) { add(kindCommit, appendCommit(buf, part.Rev, op)) }); err != nil {
 				return nil, err
 			}
 		case item.More: // A purge is one event, however many records it deletes.
 		case part.Kind == app.Identity:
-			add(appendIdentity(buf, &part, item.At))
+			add(kindIdentity, appendIdentity(buf, &part, item.At))
 		default:
-			add(appendAccount(buf, &part, item.At))
+			add(kindAccount, appendAccount(buf, &part, item.At))
 		}
 	}
 	return events, nil
@@ -56,7 +56,7 @@ func render(_ int, items []changelog.Item) (events []event, err error) {
 
 func appendCommit(dst []byte, rev atp.Rev, op *atp.Op) []byte {
 	collection, rkey := atp.SplitPath(op.Path)
-	dst, _ = rev.AppendText(append(dst, `,"kind":"commit","commit":{"rev":"`...))
+	dst, _ = rev.AppendText(append(dst, `"rev":"`...))
 	dst = append(append(dst, `","operation":"`...), op.Action.String()...)
 	dst = feed.AppendString(append(dst, `","collection":`...), collection)
 	dst = feed.AppendString(append(dst, `,"rkey":`...), rkey)
@@ -65,19 +65,19 @@ func appendCommit(dst []byte, rev atp.Rev, op *atp.Op) []byte {
 		dst, _ = op.CID.AppendText(append(dst, `,"cid":"`...))
 		dst = append(dst, '"')
 	}
-	return append(dst, "}}"...)
+	return dst
 }
 
 func appendIdentity(dst []byte, p *changelog.Part, at uint64) []byte {
-	dst = appendStreamFields(append(dst, `,"kind":"identity","identity":{`...), p, at)
+	dst = appendStreamFields(dst, p, at)
 	if p.Handle != "" {
 		dst = feed.AppendString(append(dst, `,"handle":`...), p.Handle)
 	}
-	return append(dst, "}}"...)
+	return dst
 }
 
 func appendAccount(dst []byte, p *changelog.Part, at uint64) []byte {
-	dst = appendStreamFields(append(dst, `,"kind":"account","account":{`...), p, at)
+	dst = appendStreamFields(dst, p, at)
 	dst = strconv.AppendBool(append(dst, `,"active":`...), p.Active)
 	if !p.Active {
 		status := actor.PublicStatus(p.StatusName())
@@ -86,7 +86,7 @@ func appendAccount(dst []byte, p *changelog.Part, at uint64) []byte {
 		}
 		dst = feed.AppendString(append(dst, `,"status":`...), status)
 	}
-	return append(dst, "}}"...)
+	return dst
 }
 
 // appendStreamFields stands in for the relay's seq and time with the entry's position.

@@ -67,7 +67,10 @@ func (s *Server) routes() {
 	s.Mux.HandleFunc("GET /v1/feed/{name}", func(w http.ResponseWriter, r *http.Request) {
 		feed.Handler{Service: s.Feed, Kept: node.Collections(r.Context()), Logger: logger}.ServeHTTP(w, r)
 	})
-	s.Mux.Handle("GET "+jetstream.Path, &jetstream.Handler{Feed: s.Feed, Node: node, Logger: logger})
+	streams := &jetstream.Handler{Feed: s.Feed, Node: node, Logger: logger}
+	s.Mux.Handle("GET "+jetstream.Path, streams)
+	s.Mux.HandleFunc("GET "+jetstream.EventsPath, streams.ServeEvents)
+	s.Mux.HandleFunc("GET "+jetstream.DictionaryPath, jetstream.ServeDictionary)
 	s.Mux.HandleFunc("POST "+export.Path+"{name}", s.export)
 	s.xrpcRoutes()
 	s.adminRoutes()
