@@ -75,7 +75,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		required + "[cluster]\nshards = 4":                  "no sections",
 		required + "secret = hunter2hunter2":                "line 4",
 		required + "password = 1.50":                        "password is text",
-		required + "webhook_url = 'x'":                      "there are no webhooks",
+		required + "webhook_url = 'x'":                      "use --tap-webhook",
 		required + "shards = 'many'":                        "--shards",
 		required + "listen = ['a', 'b']":                    "listen takes one value",
 		required + "cache = 512":                            "with its unit",
@@ -133,10 +133,9 @@ func TestTapsSettingsAreExplained(t *testing.T) {
 		require.ErrorContains(t, err, s.instead)
 	}
 	for entry, want := range map[string]string{
-		"TAP_WEBHOOK_URL=127.0.0.1:3": "with its scheme",
-		"TAP_DISABLE_ACKS=true":       "needs an ack",
-		"TAP_FULL_NETWORK=false":      "--chosen",
-		"TAP_ADMIN_PASSWORD=hunter2":  "ATMIRROR_PASSWORD",
+		"TAP_DISABLE_ACKS=true":      "needs an ack",
+		"TAP_FULL_NETWORK=false":     "--chosen",
+		"TAP_ADMIN_PASSWORD=hunter2": "ATMIRROR_PASSWORD",
 	} {
 		name, value, _ := strings.Cut(entry, "=")
 		t.Setenv(name, value)

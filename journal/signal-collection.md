@@ -12,6 +12,7 @@ A signal is one more way to track a repo in a mirror of chosen repos, so loading
 - **The stream.** A commit's claimed ops are enough. Verifying first would need the key of an account that we know nothing of, and a false claim only costs a fetch, which anyone can cause by writing one record.
 - **The relay's list.** It is read once every shard follows the stream, or a record could fall between the two. The place in it is replicated, since a popular collection has tens of thousands of pages.
   Reading only after gaps would miss a commit that the relay dropped silently, and a repo that was imported whole. So it is also read by the clock.
+- **A recovered shard** waits for one more reading of that list. The first draft missed this: a mirror of chosen repos reads no relay's list, so the shard would have counted as whole with none of them.
 
 ## Serving the list
 

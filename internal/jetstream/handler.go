@@ -285,7 +285,7 @@ func (s *session) write(ctx context.Context, events []event, maxBytes int) error
 				return err
 			}
 		}
-		return nil
+		return nil //nolint:nilerr // The messages before an unwritable one are still sent.
 	}
 	if err := feed.Send(s.conn, s.claim, func() error { return s.socket.batch(writeAll) }); err != nil {
 		return fmt.Errorf("%w: %w", errHungUp, err)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/url"
-	"os"
 	"testing"
 	"time"
 
@@ -15,9 +14,10 @@ import (
 )
 
 func TestASignalCollectionChoosesItsReposAndNoOthers(t *testing.T) {
-	t.Parallel()
-	out, err := play(t.Context(), os.Args[0], "TestSignalChild", 0, t.TempDir())
-	require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
+	if testing.Short() {
+		t.Skip("its minutes of idle time are slow under the race detector")
+	}
+	playSeeds(t, "TestSignalChild", 1)
 }
 
 func TestSignalChild(t *testing.T) {

@@ -17,7 +17,12 @@ import (
 	"github.com/larkfeed/atmirror/sim/scenario"
 )
 
-func TestOneNodeAtATimePostsToTheWebhook(t *testing.T) { playSeeds(t, "TestWebhookChild", 1) }
+func TestOneNodeAtATimePostsToTheWebhook(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
+	playSeeds(t, "TestWebhookChild", 1)
+}
 
 func TestWebhookChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {

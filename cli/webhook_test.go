@@ -1,0 +1,19 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTapsWebhookIsRead(t *testing.T) {
+	config := write(t, required)
+	t.Setenv("TAP_WEBHOOK_URL", "http://127.0.0.1:3/hook")
+	cfg, err := settings("--config", config)
+	require.NoError(t, err)
+	require.Equal(t, "http://127.0.0.1:3/hook", cfg.TapWebhook)
+
+	_, err = settings("--config", config, "--tap-webhook", "localhost:3/secret")
+	require.ErrorContains(t, err, "with its scheme")
+	require.NotContains(t, err.Error(), "secret")
+}
