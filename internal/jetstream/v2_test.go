@@ -158,7 +158,7 @@ func TestGoingOnFromASeqOrATimeMissesNothing(t *testing.T) {
 	}
 	require.ElementsMatch(t, []string{"0", "1", "2"}, keys)
 
-	f.shards[0].Update(func(u changelog.Update, cs *changelog.Consumers) { cs.DoubtAcks(u, began) })
+	f.shards[0].Update(func(u changelog.Update, cs *changelog.Consumers) { cs.NotePossibleLoss(u, began) })
 	var end struct{ Error string }
 	require.NoError(t, c.ReadJSON(&end))
 	require.Equal(t, "ConsumerTooSlow", end.Error)
