@@ -104,13 +104,14 @@ type Log struct {
 	filesMu sync.RWMutex
 
 	// The rest belongs to the writer.
-	sealed []*segment // oldest first
-	active *segment
-	out    vfs.File
-	buf    []byte
-	spares []string
-	extent extentFile
-	shred  shredding // the last one begun
+	sealed  []*segment // oldest first
+	active  *segment
+	out     vfs.File
+	buf     []byte
+	spares  []string
+	remover *remover
+	extent  extentFile
+	shred   shredding // the last one begun
 }
 
 // Open reads the log in a directory that exists.
@@ -129,6 +130,7 @@ func Open(opts Options) (*Log, error) {
 		l.closeFiles()
 		return nil, fmt.Errorf("reading the Raft log in %s: %w", opts.Dir, err)
 	}
+	l.remover = startRemover(opts.FS)
 	go l.run()
 	return l, nil
 }
@@ -207,6 +209,7 @@ func (l *Log) enqueue(w write) {
 
 func (l *Log) run() {
 	defer close(l.closed)
+	defer l.remover.close()
 	var writes []write
 	crowded, last := false, time.Time{}
 	for range l.wake {

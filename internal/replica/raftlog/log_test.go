@@ -36,12 +36,15 @@ func appendN(g *Group, n int) {
 	}
 }
 
-// trimNow returns once a trim has run.
+// trimNow returns once a trim has run, and its files are gone.
 func trimNow(l *Log, limit int64) {
 	l.Trim(Limits{Kept: limit, Pinned: 2 * limit})
 	for range 2 { // The first write may share the trim's round.
 		l.Group(99).Write(HardState{})
 	}
+	gone := make(chan struct{})
+	l.remover.then(func() { close(gone) })
+	<-gone
 }
 
 func tear(fs *vfs.MemFS, rng *rand.Rand) *vfs.MemFS {

@@ -34,8 +34,11 @@ func (s *shredding) overdue(of *segment) bool {
 
 func (l *Log) endShredding() {
 	if l.shred.done != nil && (len(l.sealed) == 0 || l.sealed[0].number > l.shred.last) {
-		must(l.dir.Sync())
-		close(l.shred.done)
+		done := l.shred.done
+		l.remover.then(func() {
+			must(l.dir.Sync())
+			close(done)
+		})
 		l.shred.done = nil
 	}
 }

@@ -77,7 +77,7 @@ func (l *Log) trim(limits Limits) {
 	must(l.supersedeExtent())
 	beforeDelete.Hit()
 	for _, s := range l.sealed[:n] {
-		must(l.retire(s))
+		l.retire(s)
 	}
 	l.sealed = l.sealed[n:]
 }
@@ -182,23 +182,23 @@ func (l *Log) copyAfter(g *Group, index uint64) bool {
 }
 
 // retire deletes a segment that no group refers to, or keeps its file for reuse.
-func (l *Log) retire(s *segment) error {
+func (l *Log) retire(s *segment) {
 	l.filesMu.Lock() // Waits for the readers that found an entry there.
 	l.bytes.Add(-s.size)
 	l.filesMu.Unlock()
-	if err := l.opts.FS.Remove(l.path(s.number, summarySuffix)); err != nil {
-		return err
-	}
+	summary, spare := l.path(s.number, summarySuffix), l.path(s.number, spareSuffix)
+	must(l.opts.FS.Rename(l.path(s.number, segmentSuffix), spare))
 	if len(l.spares) == maxSpares || s.number <= l.shred.last {
-		return l.opts.FS.Remove(l.path(s.number, segmentSuffix))
+		l.remover.remove(summary, spare)
+	} else {
+		l.spares = append(l.spares, spare)
+		l.remover.remove(summary)
 	}
-	l.spares = append(l.spares, l.path(s.number, spareSuffix))
-	return l.opts.FS.Rename(l.path(s.number, segmentSuffix), l.path(s.number, spareSuffix))
 }
 
 func (l *Log) dropSpares() {
-	for _, name := range l.spares {
-		must(l.opts.FS.Remove(name))
+	if len(l.spares) > 0 {
+		l.remover.remove(l.spares...)
+		l.spares = nil
 	}
-	l.spares = nil
 }
