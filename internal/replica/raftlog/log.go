@@ -261,8 +261,11 @@ func (l *Log) commit(writes []write) {
 	if len(writes) == 0 {
 		return
 	}
+	if l.active.size >= l.opts.SegmentBytes {
+		must(l.rotate())
+	}
 	for _, w := range writes {
-		if l.active.size >= l.opts.SegmentBytes {
+		if l.active.size >= l.opts.SegmentBytes+l.opts.SegmentBytes/4 { // Within a round it takes one more sync.
 			l.sync()
 			must(l.rotate())
 		}
@@ -333,7 +336,7 @@ func (l *Log) sync() {
 	l.flush()
 	beforeSync.Hit()
 	must(l.out.SyncData())
-	must(l.recordExtent(!l.backed.Load()))
+	must(l.recordExtent(!l.backed.Load() || l.extent.last != l.active.number))
 }
 
 func must(err error) {

@@ -57,7 +57,7 @@ func (l *Log) path(number uint32, suffix string) string {
 	return l.opts.FS.PathJoin(l.opts.Dir, fmt.Sprintf("%010d%s", number, suffix))
 }
 
-// rotate seals the active segment, which is synced, and begins the next.
+// rotate seals the active segment, which is synced, and begins the next. A sync must follow.
 func (l *Log) rotate() error {
 	l.choreDone()
 	if err := l.out.Close(); err != nil {
@@ -66,15 +66,8 @@ func (l *Log) rotate() error {
 	if err := l.seal(l.active); err != nil {
 		return err
 	}
-	if err := l.begin(l.active.number + 1); err != nil {
-		return err
-	}
-	l.choreDone()
-	if err := l.syncStart(); err != nil {
-		return err
-	}
 	defer l.choreDone()
-	return l.recordExtent(true)
+	return l.begin(l.active.number + 1)
 }
 
 // syncStart makes the first records of a new segment durable.

@@ -24,8 +24,8 @@ func (l *Log) beginShredding(s shredding) {
 	s.last = l.active.number
 	l.shred = s
 	l.dropSpares()
-	l.sync()
 	must(l.rotate())
+	l.sync()
 }
 
 func (s *shredding) overdue(of *segment) bool {
