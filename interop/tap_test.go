@@ -36,7 +36,10 @@ type tapApp struct {
 	taken   map[int]int // by process
 	events  map[uint64]string
 	repeats int
+	written map[string]tapWrite // by record
 }
+
+type tapWrite struct{ pid, rev string }
 
 // tapClient is one process.
 type tapClient struct {
@@ -51,7 +54,7 @@ func newTapApp(t *testing.T, nodeCount int, flags ...string) *tapApp {
 		Seed: 5, Traffic: steady(200), Directory: sim.DirectoryConfig{Handles: true}, // They end in .test, so none is looked up.
 		Repos: sim.ReposConfig{Count: 150, MaxRecords: 400, Active: 50, ActiveRecords: 50},
 	}, nodeCount, flags...)
-	return &tapApp{simulated: s, node: node, judge: channel.NewJudge(s.net), journal: filepath.Join(t.TempDir(), "events"), taken: map[int]int{}, events: map[uint64]string{}}
+	return &tapApp{simulated: s, node: node, judge: channel.NewJudge(s.net), journal: filepath.Join(t.TempDir(), "events"), taken: map[int]int{}, events: map[uint64]string{}, written: map[string]tapWrite{}}
 }
 
 func (a *tapApp) connect(n *nodes.Node, args ...string) *tapClient {
@@ -69,13 +72,22 @@ func (a *tapApp) catchUp() {
 		}
 		a.read += len(line)
 		pid, event, _ := strings.Cut(string(line), " ")
-		var e struct{ ID uint64 }
+		var e struct {
+			ID     uint64
+			Record struct{ DID, Collection, RKey, Rev string }
+		}
 		require.NoError(a.t, json.Unmarshal([]byte(event), &e))
-		if before, seen := a.events[e.ID]; seen {
+		before, seen := a.events[e.ID]
+		if seen {
 			require.Equal(a.t, before, event, "an id names one event")
 			a.repeats++
 		}
 		a.events[e.ID] = event
+		uri := e.Record.DID + "/" + e.Record.Collection + "/" + e.Record.RKey
+		if last := a.written[uri]; seen && last.pid != pid && last.rev > e.Record.Rev {
+			continue // A slow client still held it when it was sent again. That is why the manual has several clients compare revs.
+		}
+		a.written[uri] = tapWrite{pid, e.Record.Rev}
 		a.judge.Take([]byte(event), time.Now())
 		process, _ := strconv.Atoi(pid)
 		a.taken[process]++

@@ -49,3 +49,11 @@ handled 6 of 50 events and never reconnected. Hence a client keeps its socket wh
 
 Other runs on that machine were worse. Backfills of 3.4M records ranged from 87,000 to 593,000 records/s, and once 20,000 commits/s failed,
 at about the same CPU for each. Other processes were on the same cores and disk, which we take to be the cause but did not isolate.
+
+## A slow client, and a hub that moves
+
+The test with three clients once ended with a deleted record. A new hub repeats what lacks a saved ack at once, so a client that is short of a core can apply its old copy of a create after another has had the repeat and the delete.
+We made each client stall for 0.7 s at one event in 500. In two runs of 21,000 events, 13 and 14 then came after a later one of their repo, which did not come again. Every one was a repeat, at another client.
+We did not have the failed run's events, so that cause is inferred.
+
+No wait cures that, since a client can be slow for any time, and the manual has several clients compare revs. The test's app now does so, for just that case. A wrong order at one client, or of a first delivery, still fails it.
