@@ -68,3 +68,9 @@ No window's p99 was over 1.5 s, so the two near misses are a few repos each. In 
 |---|---|---|
 | Commits that waited for the directory's export counted as applied late | That wait is left out | 2 of 60 |
 | Starting a segment of the log and trimming it take up to 13 syncs in a row. At 40 ms each, that looked like one write that had waited 0.7 s. | The wait starts again after each such step | 0 of 40 |
+
+## A verdict that outlived its cause
+
+The logs of a Tap test showed a healthy node dropping its clients one second after another node was paused, with "the other nodes cannot reach its peer port".
+It had been paused itself some seconds before. On waking it had found that the others worked without it, and noted that. The note counted only while the controller was silent, and only a survey of its own could clear it,
+which a node makes only while the controller is silent. So it lay there until the controller next failed, however much later. The controller's call now clears it.

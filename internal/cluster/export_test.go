@@ -1,6 +1,10 @@
 package cluster
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // SaveLayoutOn leaves another member's disk as a greeting from this node would.
 func (c *Cluster) SaveLayoutOn(disk vfs.FS) error {
@@ -21,4 +25,16 @@ func (c *Cluster) DropLate(shard int, term, commit uint64) {
 	c.view.Store(&view{layout: now.layout, held: make([]bool, len(now.held)), replaced: now.replaced})
 	defer c.view.Store(now)
 	c.drop(order{Version: now.Version, Drop: []removal{{shard, term, commit}}})
+}
+
+// NoteUnreached is what a node's own survey finds after a pause, before it hears its peers again.
+func (c *Cluster) NoteUnreached() { c.unreached.Store(true) }
+
+// MissController is as if the controller had not called for long.
+func (c *Cluster) MissController() { c.briefed.Store(nil) }
+
+// BriefedSince reports whether the controller has called.
+func (c *Cluster) BriefedSince(t time.Time) bool {
+	at := c.briefed.Load()
+	return at != nil && at.After(t)
 }

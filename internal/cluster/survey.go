@@ -141,6 +141,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 				}
 			}
 		}
+		c.unreached.Store(false)
 		c.briefed.Store(new(time.Now()))
 		c.noteContact()
 	}
