@@ -162,3 +162,12 @@ Stalling one in twelve deletions for 0.4 s of real time made 4 runs fail. Stalls
 Pebble deletes files in a goroutine of its own, and begins the next rewrite of a blob file at once. Five rewrites ahead of their deletions used up the room, the last gave up, and rewrites then
 rested for a minute. So the next step met garbage that is usually gone. A node just makes that step again, but the test demands that none fails, and still does.
 The test's disk now sleeps for a microsecond of virtual time before a rewrite's file is created, which ends only when the deletions are done.
+
+## A create after its delete, with three Tap clients
+
+`TestTapClientsOnThreeNodesShareOneQueue` ended with one record too many in 1 run of 43 on starved cores. We guessed a slow client, but stalling the clients showed nothing in four runs.
+A trace had the cause. A node was paused for just under its lease of 3 s, with a batch in hand. The queue moved meanwhile, and the new one knows nothing of the old one's leases. It sent a create and then the delete
+to the other clients, and the paused node woke and wrote its copy of the create.
+
+A new queue could wait out the leases, but that adds 3 s to each failover and does nothing about events in a socket. The manual already tells an app with several clients to compare `rev`, as Tap's users must.
+The test's app did not. It now drops a repeat only if another process has handled a newer event for that record. A first delivery out of order, or one client's own disorder, still fails.
