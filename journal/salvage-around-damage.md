@@ -44,5 +44,9 @@ just the start of a snapshot. A snapshot comes in key order, so the summary of t
 **Disks on several machines** give a file each. Every file has all shards, with an empty one where it found none, so each can be restored alone. `restore --with` picks for each shard the file
 with the highest Raft index. An ordinary backup has that index too, so "from a survivor, else from the backup, else from the hosts" needed no rule of its own.
 
-**Left.** A store whose manifest is damaged cannot be opened: only the manifest orders the tables that were ingested. A table whose index is lost takes its whole range of keys with it, since any of them may have a newer value there.
+**The manifest.** It cannot be rebuilt from the tables: it alone orders the ingested ones, bounds those that have been cut, and names their blob files. Searching for the flipped bit by the record's
+checksum would not help with a lost sector. So the store writes each manifest twice, and a salvage reads the copy if the first is damaged. The copy is never synced, and costs one more write for each edit.
+It is used only if `data/synced` shows that it is whole, which it may not be after a power loss. A node's start does not read it, and still refuses the store.
+
+**Left.** A table whose index is lost takes its whole range of keys with it, since any of them may have a newer value there.
 A lost state also loses the repo's revision, so its host can serve an older one.

@@ -151,6 +151,7 @@ func TestASalvageReadsTheDirectoryOfANodeThatCannotStart(t *testing.T) {
 				rewrite(t, dir+pattern, garble)
 			}
 		}},
+		"the manifest": {harm: func(dir string) { rewrite(t, dir+"/data/MANIFEST-*", garble) }},
 		"a crash, with the last commits only in the log": {harm: func(dir string) {
 			require.NoError(t, errors.Join(os.RemoveAll(dir+"/data"), os.Rename(earlierStore, dir+"/data")))
 		}},

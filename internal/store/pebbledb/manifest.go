@@ -70,13 +70,20 @@ func (f *manifestFile) Close() error { return errors.Join(f.File.Close(), f.exte
 
 // checkManifest refuses a manifest that has lost a record which was synced.
 func checkManifest(fsys vfs.FS, path string) error {
-	// Formats 1 and 2 have no extent, and one that is lost or torn says nothing. It is read first, since a manifest in use grows.
-	var synced int64
-	if extent, _ := readFile(fsys, fsys.PathJoin(fsys.PathDir(path), extentFile)); len(extent) > 8 {
-		if n := int64(binary.BigEndian.Uint64(extent)); bytes.Equal(extent, encodeExtent(fsys.PathBase(path), n)) {
-			synced = n
+	return checkRecords(fsys, path, syncedLength(fsys, path)) // That is read first, since a manifest in use grows.
+}
+
+// syncedLength is 0 if it is not known. Formats 1 and 2 have no extent, and one that is lost or torn says nothing.
+func syncedLength(fsys vfs.FS, manifest string) int64 {
+	if extent, _ := readFile(fsys, fsys.PathJoin(fsys.PathDir(manifest), extentFile)); len(extent) > 8 {
+		if n := int64(binary.BigEndian.Uint64(extent)); bytes.Equal(extent, encodeExtent(fsys.PathBase(manifest), n)) {
+			return n
 		}
 	}
+	return 0
+}
+
+func checkRecords(fsys vfs.FS, path string, synced int64) error {
 	text, err := readFile(fsys, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %s", errBadFile, err.Error())

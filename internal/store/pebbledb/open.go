@@ -64,7 +64,7 @@ func Open(o Options) (*pebble.DB, error) {
 			o.OnCorruption(info)
 		}
 	}
-	blobs := &blobCheckingFS{FS: manifestNotingFS{markerSyncingFS{eraser.fs}}, report: damaged, openBlobs: new(sync.Map)}
+	blobs := &blobCheckingFS{FS: manifestNotingFS{manifestCopyingFS{markerSyncingFS{eraser.fs}}}, report: damaged, openBlobs: new(sync.Map)}
 	o.Cache.files, o.Cache.dir = blobs, o.Dir
 	rewrites := &rewriteGuardingFS{FS: blobs}
 	brake := cmp.Or(o.Brake, new(Brake))
@@ -125,6 +125,7 @@ func Open(o Options) (*pebble.DB, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("open the data store: %w", err)
 	}
+	removeStrayCopies(eraser.fs, o.Dir)
 	for _, name := range lost {
 		damaged(pebble.DataCorruptionInfo{Path: blobs.PathJoin(o.Dir, name), Details: fs.ErrNotExist})
 	}

@@ -26,6 +26,9 @@ func OpenToSalvage(fsys vfs.FS, dir string, log *slog.Logger) (*pebble.DB, error
 	if err != nil {
 		return nil, err
 	}
+	if err := useManifestCopy(fsys, dir, log); err != nil {
+		return nil, fmt.Errorf("the list of its files cannot be read: %w", err)
+	}
 	ignore := func(pebble.DataCorruptionInfo) {} // The read fails.
 	checked := &blobCheckingFS{FS: fsys, report: ignore, openBlobs: new(sync.Map)}
 	opts := &pebble.Options{
