@@ -169,13 +169,18 @@ func (s *session) follow(ctx, lasting context.Context, node string) (committed b
 		return false, err
 	}
 	cursors := s.log.current().Cursors
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	workers := make([]*worker, len(cursors))
+	for i := range workers {
+		workers[i] = &worker{session: s, stop: stop}
+	}
 	committed, err = s.Follow(ctx, node, cursors, func(ctx context.Context, fed *sink.Batch) error {
-		b := s.newBatch()
-		if err := fed.Each(func(changes []client.Change) error { return s.stage(ctx, &b, changes) }); err != nil {
-			return err
-		}
-		return s.finish(lasting, b, func(next *state) { next.Cursors[fed.Worker] = fed.To })
+		return workers[fed.Worker].write(ctx, lasting, fed.Each, func(next *state) { next.Cursors[fed.Worker] = fed.To })
 	})
+	for _, w := range workers {
+		err = cmp.Or(w.publishing.Wait(), err)
+	}
 	if plan := s.PlanRewind(err, cursors, true, true); plan != nil {
 		err = cmp.Or(s.rewind(lasting, plan), plan.Done)
 	}
@@ -184,14 +189,17 @@ func (s *session) follow(ctx, lasting context.Context, node string) (committed b
 
 // finish commits a staged batch together with another edit, and publishes it.
 func (s *session) finish(ctx context.Context, b batch, edit func(*state)) error {
-	err := s.log.commit(ctx, func(next *state, number uint64) {
-		if edit(next); b.Steps > 0 {
-			b.Commit = number
-			next.Batches = append(next.Batches, b)
-		}
-	})
-	if err != nil || b.Steps == 0 {
+	if err := s.commit(ctx, &b, edit); err != nil || b.Steps == 0 {
 		return err
 	}
 	return s.publish(ctx, b)
+}
+
+func (s *session) commit(ctx context.Context, b *batch, edit func(*state)) error {
+	return s.log.commit(ctx, func(next *state, number uint64) {
+		if edit(next); b.Steps > 0 {
+			b.Commit = number
+			next.Batches = append(next.Batches, *b)
+		}
+	})
 }

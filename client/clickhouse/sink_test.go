@@ -38,6 +38,8 @@ func TestSessionsOnClickHouse(t *testing.T) {
 		"a_view_may_miss_rows_if_it_crashes":   (*fixture).crashInAView,
 		"no_insert_is_cut_short_as_it_crashes": (*fixture).crashBesideAView,
 		"an_erasure_leaves_no_key":             (*fixture).erasure,
+		"a_batch_is_staged_beside_the_last":    (*fixture).overlap,
+		"nothing_passes_an_unpublished_batch":  (*fixture).failedOverlap,
 		"lost_shards_are_forgotten":            (*fixture).lostShards,
 		"strange_databases_are_refused":        (*fixture).refusals,
 	} {
