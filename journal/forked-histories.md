@@ -30,9 +30,13 @@ Now the shard's leader takes three steps, each of which has an end.
 2. Every owner lists every host once more, and a relay's list is read, which has the accounts that hosts leave out. A listing counts only if it began after the shard had its place in the stream, and reached every shard. Each poll costs an owner one look at each of its hosts, in memory.
 3. It reads its states once, and watches up to 4,096 that owe a fetch, a lookup or a question. The header's counts would not do: a listed revision is not yet "behind", and on a lax host some repo always is.
 
-A dead host never answers, so something must give it up. "Unreachable", which takes one failed request, is too soon, since a large host's short outage would cost its repos. So a host that ever gave us a repo gets a day from its first failure, and the operator is told its name.
+A dead host never answers, so something must give it up. "Unreachable", which takes one failed request, is too soon, since a large host's short outage would cost its repos. So a host that ever gave us a repo first got a day from its first failure, and any other a minute.
 A repo is given up after eight tries, but only once its host has been up for five minutes. Without that, one seed in 48 dropped the repos of a host as it came back, for the failures of its outage.
-One loss remains. If a host's owner and all its repos were in the lost shard, and there is no backup, nothing tells it from the 20,000 dead ones.
+
+That too was wrong both ways. If a host's owner and all its repos were in the lost shard, nothing tells it from the 20,000 dead ones, so after a minute the counts were short, and nothing said so. And of 30,000 hosts some one has always died in the last day, so apps would always wait.
+No patience is right, because the mistake was to treat "has stopped waiting" as "is whole". They are now two facts in the layout. Every host that may have had repos gets 15 minutes, which includes all those of an owner that was lost.
+Apps then read on, as they do in a first load. What is missing is named on every node's status, with an alert, and exports are refused, until the operator accepts it.
+The note does not clear itself when a host returns. To know that, each new leader would have every host listed again, for as long as one stays dead.
 
 ## Consumers: one notion of a fork
 
