@@ -50,3 +50,14 @@ That measures the hosts' pace, not the consumer's. By arithmetic, at 110 loads a
 
 Shards also took turns strictly in a ring, so one with an unlucky grant of 32 needed 32 rounds. Every other turn now goes to the shard that is furthest behind. Giving it all of them would let a few shards with a long backlog starve the rest.
 The two changes were not timed apart.
+
+These runs had 32 cores to themselves, at 15,000 commits/s: one node for 15 s, growth to five for 30 s, and 20 s of the surge. The builds took turns, on seeds 80201 to 80203.
+
+| Longest, in three runs | b3419a2a | With the three fixes |
+|---|---|---|
+| The `full` consumer, in the growth and the surge | **7.6**, 1.2, 1.0 s | 1.0, 0.7, 0.7 s |
+| The same, before the growth | 1.5, 0.8, 0.8 s | 0.3, 0.6, 0.4 s |
+| A commit, in the growth | 2.2, 2.0, **5.2 s** | 1.3, 1.5, 1.8 s |
+
+None of the fixes is about commits, so the last row may differ by chance. Its 5.2 s was one commit of a repo whose first load had been fetched as the growth began, and was then lost, probably with a lead.
+It was fetched again 5 s later. The judge times a repo from its first export, and the mirror lets first loads wait while replicas are strained. That is not changed.
