@@ -169,6 +169,9 @@ func (n *Node) TailChanges(ctx context.Context, shard int, after uint64, wait ti
 }
 
 func (n *Node) tailChanges(ctx context.Context, s int, r tailRequest) (tail changelog.Tail, err error) {
+	if step := r.Wait / 2; step > 0 { // Idle shards' waits end together, and so share their read barriers.
+		r.Wait -= time.Duration(time.Now().UnixNano()) % step
+	}
 	err = n.views.Await(ctx, s, r.Wait, func(v store.View) (found bool, err error) {
 		tail, err = changelog.ReadTail(v, r.After)
 		return tail.Log.Head != r.After, err
