@@ -61,6 +61,8 @@ type Config struct {
 	// RelaysOnly reads no host's own stream. That saves up to 4,000 sockets a node. It is off because a relay's outage then
 	// leaves the mirror stale. Set it if WebSockets to hosts cannot pass your network. See journal/hosts-own-streams.md.
 	RelaysOnly bool
+	// Labelers are the DIDs of up to 20 moderation services, whose labels [Engine.Labels] gives.
+	Labelers []string
 	// Apps are handed every change.
 	Apps []AppConfig
 

@@ -71,8 +71,18 @@ func (s service) account(r *http.Request) (any, error) {
 		older, err = s.reader.ListRecords(ctx, did, posts, strings.TrimPrefix(entries[n-1].Path, posts+"/"), 1, true)
 		a.MorePosts = len(older) > 0
 	}
+	if err != nil {
+		return nil, err
+	}
+	refs := make([]atmirror.RecordRef, len(entries))
+	for i, entry := range entries {
+		refs[i] = atmirror.RecordRef{DID: did, Path: entry.Path}
+	}
+	isLabelled, err := s.labelled(ctx, refs)
 	for _, entry := range entries {
-		a.Posts = append(a.Posts, newPost(did, entry))
+		if !isLabelled(did, entry) {
+			a.Posts = append(a.Posts, newPost(did, entry))
+		}
 	}
 	return a, err
 }

@@ -23,7 +23,7 @@ func newPost(did string, entry atmirror.Entry) *post {
 	return p
 }
 
-// each shows fn the posts that are neither deleted nor hidden, with their places in uris, until
+// each shows fn the posts that are not deleted, hidden or labelled, with their places in uris, until
 // it returns false. A post can be a megabyte, so they are never all in memory at once.
 func (s service) each(ctx context.Context, uris []string, fn func(i int, p *post) bool) error {
 	refs := make([]atmirror.RecordRef, len(uris))
@@ -31,9 +31,13 @@ func (s service) each(ctx context.Context, uris []string, fn func(i int, p *post
 		did, rkey, _ := splitPostURI(uri)
 		refs[i] = atmirror.RecordRef{DID: did, Path: posts + "/" + rkey}
 	}
+	isLabelled, err := s.labelled(ctx, refs)
+	if err != nil {
+		return err
+	}
 	i := 0
 	for entry, err := range s.reader.EachRecord(ctx, refs) {
-		if err != nil || !entry.CID.IsZero() && !fn(i, newPost(refs[i].DID, entry)) {
+		if err != nil || !entry.CID.IsZero() && !isLabelled(refs[i].DID, entry) && !fn(i, newPost(refs[i].DID, entry)) {
 			return err
 		}
 		i++

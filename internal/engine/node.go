@@ -103,6 +103,9 @@ type Config struct {
 
 	// Register, if set, may add cluster methods before the node starts.
 	Register func(*Node)
+
+	// Labelers are the DIDs of the moderation services whose labels are kept.
+	Labelers []string
 }
 
 // Node is a running node.
@@ -151,6 +154,8 @@ type Node struct {
 	lines      sync.Map // *shard.Leader -> *rpc.Line
 	drops      sync.Map // the names of the consumers whose drops this node is finishing
 	connected  connected
+
+	announceLabelers func()
 }
 
 func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, err error) {
@@ -230,6 +235,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 		return nil, err
 	}
 	n.wg.Go(n.introduce)
+	n.wg.Go(n.announceLabelers)
 	n.wg.Go(n.backups.Serve(n.ctx))
 	return n, nil
 }
@@ -296,6 +302,7 @@ func (n *Node) wire() {
 	n.wireReads()
 	n.wireSettings()
 	n.wireErasures()
+	n.announceLabelers = n.wireLabels()
 	n.register()
 	n.recovery, n.refills = n.registerRecovery(), n.registerRefills()
 	n.frames = n.registerStreamCalls()

@@ -28,6 +28,8 @@ type Config struct {
 	Moments *layers.Moments
 	// Apps are the versions that this program has.
 	Apps []AppRef
+	// Labelers are those whose labels reads give.
+	Labelers []string
 	// Admit makes an export yield to the stream, and FavourReaders makes backfill yield to so many cheap ones.
 	Admit         func(context.Context) (release func(), err error)
 	FavourReaders func(count int)
@@ -63,6 +65,7 @@ type calls struct {
 	mirrorReads
 	appReads
 	troubleReads
+	labelReads
 	repo       *rpc.Method[string, RepoInfo]
 	identities *rpc.Method[[]string, []Identity]
 	progress   *rpc.Method[[]string, shardProgress]
@@ -81,6 +84,7 @@ func New(cfg Config) *Service {
 	q.calls = calls{
 		mirrorReads:  q.registerMirrorReads(),
 		appReads:     q.registerAppReads(),
+		labelReads:   q.registerLabelReads(),
 		troubleReads: q.registerTroubleReads(),
 		repo:         OnReplica(q.views, "repo.info", readRepo),
 		identities:   rpc.Register(q.cluster.Calls(), "repo.identities", rpc.AnyReplica, q.readIdentities),

@@ -80,7 +80,7 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 	protocol := []string{
 		"GET /xrpc/com.atproto.sync.getRepo", "GET /xrpc/com.atproto.sync.listRepos", "GET /xrpc/com.atproto.sync.getLatestCommit",
 		"GET /xrpc/com.atproto.sync.getRepoStatus", "GET /xrpc/com.atproto.repo.getRecord", "GET /xrpc/com.atproto.repo.listRecords", "/xrpc/{method}",
-		"GET /xrpc/com.atproto.repo.describeRepo", "GET /xrpc/com.atproto.identity.resolveHandle",
+		"GET /xrpc/com.atproto.repo.describeRepo", "GET /xrpc/com.atproto.identity.resolveHandle", "GET /xrpc/com.atproto.label.queryLabels",
 		"GET /xrpc/com.atproto.sync.listReposByCollection", "GET /xrpc/network.bsky.jetstream.subscribeEvents", "GET /xrpc/network.bsky.jetstream.getZstdDictionary",
 	}
 	app, otherApp, files := []string{"GET /app/", "POST /app/read"}, []string{"GET /apple", "GET /{name}"}, []string{"GET /ui/"}

@@ -60,6 +60,7 @@ var rules = []struct {
 		raise(n.DisconnectedSeconds > streamDownAfter, "node %s has had no relay for %.0f s: %s", name, n.DisconnectedSeconds, strings.Join(why, "; "))
 	})},
 	{"ReposBehind", Critical, checkReposBehind},
+	{"LabelsBehind", Critical, checkLabelers},
 	{"Unavailable", Critical, func(s *Status, raise raiser) {
 		raise(len(s.unread) > 0, "some shards do not answer, so these could not be read: %s", strings.Join(s.unread, ", "))
 	}},

@@ -72,6 +72,7 @@ func (s *Server) routes() {
 	s.Mux.HandleFunc("GET "+jetstream.EventsPath, streams.ServeEvents)
 	s.Mux.HandleFunc("GET "+jetstream.DictionaryPath, jetstream.ServeDictionary)
 	s.Mux.HandleFunc("POST "+export.Path+"{name}", s.export)
+	s.json("GET /v1/labels", s.labelChanges)
 	s.xrpcRoutes()
 	s.adminRoutes()
 	s.exclusionRoutes()

@@ -39,11 +39,12 @@ type Status struct {
 	Load      *Load              `json:"load,omitempty"`
 	Directory *identity.Progress `json:"directory,omitempty"`
 
-	Repos     *query.Progress      `json:"repos,omitempty"`
-	Hosts     *Hosts               `json:"hosts,omitempty"`
-	Consumers []Consumer           `json:"consumers,omitzero"`
-	Cluster   cluster.Status       `json:"cluster"`
-	Nodes     map[string]NodeStats `json:"nodes"`
+	Repos     *query.Progress       `json:"repos,omitempty"`
+	Hosts     *Hosts                `json:"hosts,omitempty"`
+	Consumers []Consumer            `json:"consumers,omitzero"`
+	Labelers  []query.LabelerStatus `json:"labelers,omitempty"`
+	Cluster   cluster.Status        `json:"cluster"`
+	Nodes     map[string]NodeStats  `json:"nodes"`
 
 	apps   []query.AppVersion
 	unread []string
@@ -123,6 +124,10 @@ func (s *Server) status(ctx context.Context) *Status {
 		}},
 		{name: "apps", read: func() (err error) {
 			st.apps, err = s.node.Apps(ctx)
+			return err
+		}},
+		{name: "labelers", read: func() (err error) {
+			st.Labelers, err = s.node.LabelerStatuses(ctx)
 			return err
 		}},
 		{name: "consumers", read: func() (err error) {

@@ -25,6 +25,7 @@ func (s *Server) xrpcRoutes() {
 	s.json("GET /xrpc/com.atproto.repo.listRecords", s.listRecords)
 	s.json("GET /xrpc/com.atproto.repo.describeRepo", s.describeAccount)
 	s.json("GET /xrpc/com.atproto.identity.resolveHandle", s.resolveHandle)
+	s.json("GET /xrpc/com.atproto.label.queryLabels", s.queryLabels)
 	s.json("/xrpc/{method}", func(r *http.Request) (any, error) {
 		return nil, httpjson.Errorf(http.StatusNotImplemented, "MethodNotImplemented", "a mirror does not serve %s %s", r.Method, r.PathValue("method"))
 	})

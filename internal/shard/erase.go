@@ -36,6 +36,9 @@ func (l *Leader) finishErasures() error {
 	if len(mayWait) == 0 || err != nil {
 		return err
 	}
+	if err := l.eraseLabels(slices.Sorted(maps.Keys(mayWait))); err != nil {
+		return err
+	}
 	if logged {
 		if cleared, err := l.apps.ClearStopped(); !cleared || err != nil {
 			return err

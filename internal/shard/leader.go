@@ -44,24 +44,25 @@ type Leader struct {
 	// begin before, or a successor could start later than the export ends.
 	placed chan struct{}
 
-	directory   directoryState
-	streams     []*stream
-	timers      timers
-	expected    expected
-	reviews     reviews
-	backlog     backlog
-	refiltering refiltering
-	stored      *stored
-	states      *store.StateCache
-	runner      syncx.Runner         // of the repos' queues
-	consumers   *changelog.Consumers // guarded by the log's lock
-	acked       ackedPast
-	erasures    erasureRounds
-	folds       chan foldRequest
-	lookups     lookups
-	hiddenHosts hiddenHosts
-	staleness   stalenessWatch
-	settings    settingsState
+	directory     directoryState
+	streams       []*stream
+	timers        timers
+	expected      expected
+	reviews       reviews
+	backlog       backlog
+	refiltering   refiltering
+	stored        *stored
+	states        *store.StateCache
+	runner        syncx.Runner         // of the repos' queues
+	consumers     *changelog.Consumers // guarded by the log's lock
+	acked         ackedPast
+	erasures      erasureRounds
+	writingLabels syncx.LongMutex
+	folds         chan foldRequest
+	lookups       lookups
+	hiddenHosts   hiddenHosts
+	staleness     stalenessWatch
+	settings      settingsState
 
 	mu      sync.Mutex
 	repos   map[string]*repo // those with work in hand

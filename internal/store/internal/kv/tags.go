@@ -59,6 +59,9 @@ const (
 	TagDropped   = 'W' // -> how many of the shard's erasures this replica's layers are rid of
 )
 
+// TagLabels has the labels, and the places in their streams; see package labels.
+const TagLabels = 'G'
+
 // Stages and merged layers lie in spans of their own, with these bits set in the shard's number. Tables then
 // hold one kind of data: what is soon deleted, what never changes, or the rest.
 const StageSpan, MergedSpan, SpansEnd = 0x4000, 0x8000, 0xc000

@@ -1,0 +1,25 @@
+package identity
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// Labeler looks up the key with which a DID signs labels, and the host that serves them.
+func (r *Resolver) Labeler(ctx context.Context, did string) (key verify.Key, host string, _ error) {
+	_, text, err := r.resolve(ctx, did, true)
+	if err != nil {
+		return "", "", err
+	}
+	m := findEntry(gjson.Get(text, "verificationMethod"), did, "#atproto_label")
+	key = orEmpty(verify.ParseKeyEntry(m.Get("type").Str, m.Get("publicKeyMultibase").Str))
+	host = hostName(findEntry(gjson.Get(text, "service"), did, "#atproto_labeler").Get("serviceEndpoint").Str)
+	if key == "" || host == "" {
+		return "", "", fmt.Errorf("%s is no labeler: its document lacks the key #atproto_label or the service #atproto_labeler", did)
+	}
+	return key, host, nil
+}

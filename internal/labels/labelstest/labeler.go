@@ -1,0 +1,142 @@
+// Package labelstest is a labeler on loopback, for tests.
+package labelstest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/atcrypto"
+	"github.com/bluesky-social/indigo/atproto/labeling"
+	"github.com/fxamacker/cbor/v2"
+	"github.com/gorilla/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/machine"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// Label is indigo's, which encodes and signs it with none of the mirror's code.
+type Label = labeling.Label
+
+// Labeler serves its own did:web document and its stream. It ends with its test.
+type Labeler struct {
+	DID string
+	t   testing.TB
+
+	mu         sync.Mutex
+	key, shown atcrypto.PrivateKey
+	frames     [][]byte // the first has the sequence number 1
+	down       bool
+	hangUps    int
+	changed    syncx.Broadcast
+}
+
+// Start returns a labeler that has labelled nothing.
+func Start(t testing.TB, network machine.Network) *Labeler {
+	socket, err := network.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	_, port, _ := net.SplitHostPort(socket.Addr().String())
+	l, mux := &Labeler{DID: "did:web:localhost%3A" + port, t: t}, http.NewServeMux()
+	l.ChangeKey()()
+	mux.HandleFunc("/xrpc/com.atproto.label.subscribeLabels", l.subscribe)
+	mux.HandleFunc("/.well-known/did.json", func(w http.ResponseWriter, _ *http.Request) {
+		l.mu.Lock()
+		key, _ := l.shown.PublicKey()
+		l.mu.Unlock()
+		fmt.Fprintf(w, `{"id":%q,"verificationMethod":[{"id":"#atproto_label","type":"Multikey","publicKeyMultibase":%q}],
+			"service":[{"id":"#atproto_labeler","type":"AtprotoLabeler","serviceEndpoint":"http://127.0.0.1:%s"}]}`, l.DID, key.Multibase(), port)
+	})
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
+	go func() { _ = server.Serve(socket) }() // It ends at Close.
+	t.Cleanup(func() {
+		server.Close()
+		l.SetDown(true)
+	})
+	return l
+}
+
+func (l *Labeler) update(fn func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fn()
+	l.changed.Fire()
+}
+
+// ChangeKey signs with a new key from now on. The document has it after show.
+func (l *Labeler) ChangeKey() (show func()) {
+	key, err := atcrypto.GeneratePrivateKeyK256()
+	require.NoError(l.t, err)
+	l.update(func() { l.key = key })
+	return func() { l.update(func() { l.shown = key }) }
+}
+
+// SetDown ends the connections, and says whether new ones are refused.
+func (l *Labeler) SetDown(down bool) { l.update(func() { l.down, l.hangUps = down, l.hangUps+1 }) }
+
+// Forget loses the history, and begins the sequence anew.
+func (l *Labeler) Forget() { l.update(func() { l.frames, l.hangUps = nil, l.hangUps+1 }) }
+
+// Send makes one frame of some labels. It fills in the source, the time and the signature, unless they are set.
+func (l *Labeler) Send(labels ...Label) {
+	l.update(func() {
+		var encoded []cbor.RawMessage
+		for _, label := range labels {
+			label.Version, label.SourceDID = 1, cmp.Or(label.SourceDID, l.DID)
+			if label.CreatedAt = cmp.Or(label.CreatedAt, In(0)); label.Sig == nil {
+				require.NoError(l.t, label.Sign(l.key))
+			}
+			var out bytes.Buffer
+			require.NoError(l.t, label.MarshalCBOR(&out))
+			encoded = append(encoded, out.Bytes())
+		}
+		body, err := cbor.Marshal(map[string]any{"seq": len(l.frames) + 1, "labels": encoded})
+		require.NoError(l.t, err)
+		l.frames = append(l.frames, append([]byte("\xa2\x61t\x67#labels\x62op\x01"), body...))
+	})
+}
+
+// In returns the time after d, as a label has it.
+func In(d time.Duration) string { return time.Now().Add(d).UTC().Format("2006-01-02T15:04:05.000Z") }
+
+func (l *Labeler) subscribe(w http.ResponseWriter, r *http.Request) {
+	conn, err := new(websocket.Upgrader).Upgrade(w, r, nil)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	go func() {
+		defer cancel()
+		_, _, _ = conn.ReadMessage() // It answers pings until the client has gone.
+	}()
+	sent, _ := strconv.Atoi(r.FormValue("cursor"))
+	for since := -1; ctx.Err() == nil; {
+		l.mu.Lock()
+		changed, frames, down, hangUps := l.changed.Wait(), l.frames, l.down, l.hangUps
+		l.mu.Unlock()
+		if down || since >= 0 && hangUps != since {
+			return
+		} else if since = hangUps; sent > len(frames) {
+			_ = conn.WriteMessage(websocket.BinaryMessage, []byte("\xa1\x62op\x20\xa1\x65error\x6cFutureCursor")) // It hangs up anyway.
+			return
+		}
+		for ; sent < len(frames); sent++ {
+			if conn.WriteMessage(websocket.BinaryMessage, frames[sent]) != nil {
+				return
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}

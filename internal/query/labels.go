@@ -1,0 +1,134 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/labels"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// usualLabelBytes is more than most labels take.
+const usualLabelBytes = 1 << 10
+
+type labelReads struct {
+	findLabels   sizedMethod[labels.Query, labels.Page]
+	labelChanges sizedMethod[labelChangesRequest, []labels.Change]
+	labelPlaces  *rpc.Method[[]string, []labels.Place]
+}
+
+type labelChangesRequest struct {
+	After uint64
+	Limit int
+}
+
+func (q *Service) registerLabelReads() labelReads {
+	return labelReads{
+		findLabels: registerSized(q, "labels.find", costly, func(labels.Query) int { return 4 * usualLabelBytes },
+			func(v store.View, r labels.Query, room *room) (labels.Page, error) {
+				return labels.Find(v, r, room.use)
+			}),
+		labelChanges: registerSized(q, "labels.changes", costly, func(r labelChangesRequest) int { return r.Limit * usualLabelBytes },
+			func(v store.View, r labelChangesRequest, room *room) ([]labels.Change, error) {
+				return labels.Changes(v, r.After, r.Limit, room.use)
+			}),
+		labelPlaces: OnReplica(q.views, "labels.places", func(v store.View, labelers []string) ([]labels.Place, error) {
+			return mapErr(labelers, func(did string) (labels.Place, error) { return labels.PlaceOf(v, did) })
+		}),
+	}
+}
+
+// Labelers returns those that this node's reads heed.
+func (q *Service) Labelers() []string { return q.cfg.Labelers }
+
+// FindLabels returns a page of the labels that hold now, from some of the node's labelers or with none named from all.
+// It can be short or empty. The query's Starts may be in any order.
+func (q *Service) FindLabels(ctx context.Context, query labels.Query) (page labels.Page, _ error) {
+	for _, did := range query.Labelers {
+		if !slices.Contains(q.cfg.Labelers, did) {
+			return page, fmt.Errorf("%w source: the mirror does not follow the labeler %.80q", ErrInvalid, did)
+		}
+	}
+	if query.Labelers = slices.Compact(slices.Sorted(slices.Values(query.Labelers))); len(query.Labelers) == 0 {
+		query.Labelers = q.cfg.Labelers
+	}
+	starts := map[int][]string{}
+	for _, start := range slices.Compact(slices.Sorted(slices.Values(query.Starts))) {
+		shards := q.allShards
+		if did, one := labels.AccountOf(start); one {
+			shards = oneShard(q.cluster.ShardOf(did))
+		}
+		for s := range shards {
+			starts[s] = append(starts[s], start)
+		}
+	}
+	reqs, limit := map[int]labels.Query{}, query.Limit
+	query.Now, query.Limit = q.cfg.Date(), min(limit, 2*limit/max(len(starts), 1)+4)
+	for s, own := range starts {
+		query.Starts = own
+		reqs[s] = query
+	}
+	pages, err := q.calls.findLabels.CallEach(ctx, reqs)
+	for _, p := range pages {
+		if page.Labels = append(page.Labels, p.Labels...); p.End != "" && (page.End == "" || p.End < page.End) {
+			page.End = p.End
+		}
+	}
+	page.Labels = slices.DeleteFunc(page.Labels, func(l labels.Label) bool { return page.End != "" && l.Key() > page.End })
+	slices.SortFunc(page.Labels, func(a, b labels.Label) int { return strings.Compare(a.Key(), b.Key()) })
+	if len(page.Labels) > limit {
+		page = labels.Page{Labels: page.Labels[:limit], End: page.Labels[limit-1].Key()}
+	}
+	return page, err
+}
+
+// LabelChanges returns about limit labels that were stored after a position in each shard, and moves those positions on.
+// They are of any labeler, so that a cursor means the same on every node.
+func (q *Service) LabelChanges(ctx context.Context, positions []uint64, limit int) (found []labels.Label, more bool, _ error) {
+	reqs, share := map[int]labelChangesRequest{}, max(limit/len(positions), 1)
+	for s, after := range positions {
+		reqs[s] = labelChangesRequest{after, share}
+	}
+	shards, err := q.calls.labelChanges.CallEach(ctx, reqs)
+	for s := range positions {
+		more = more || len(shards[s]) == share
+		for _, c := range shards[s] {
+			if positions[s] = c.Position; c.Label != nil {
+				found = append(found, *c.Label)
+			}
+		}
+	}
+	return found, more, err
+}
+
+// LabelerStatus says how fresh a labeler's labels are.
+type LabelerStatus struct {
+	DID string `json:"did"`
+	// Loaded is set once its history has been read. BehindSeconds is then how long ago every shard last had all its labels.
+	Loaded        bool  `json:"loaded"`
+	BehindSeconds int64 `json:"behind_s"`
+}
+
+// LabelerStatuses describes the node's labelers.
+func (q *Service) LabelerStatuses(ctx context.Context) (all []LabelerStatus, _ error) {
+	if len(q.cfg.Labelers) == 0 {
+		return nil, nil
+	}
+	shards, err := q.calls.labelPlaces.CallAll(ctx, q.cfg.Labelers)
+	if err != nil {
+		return nil, err
+	}
+	for i, did := range q.cfg.Labelers {
+		heard := shards[0][i].HeardAt
+		for _, places := range shards {
+			heard = min(heard, places[i].HeardAt)
+		}
+		if all = append(all, LabelerStatus{DID: did}); heard != 0 {
+			all[i].Loaded, all[i].BehindSeconds = true, max(q.cfg.Date().Unix()-heard, 0)
+		}
+	}
+	return all, nil
+}
