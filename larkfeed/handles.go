@@ -3,6 +3,7 @@ package larkfeed
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	checkPatience = time.Second
 )
 
-// withDIDs replaces, in place, the handles in accounts' names or at:// URIs. One that belongs to nobody stays as it is written.
+// withDIDs replaces, in place, the handles in accounts' names or at:// URIs. What is no handle stays as it is written.
 func (s service) withDIDs(ctx context.Context, names []string) ([]string, error) {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(lookupsAtOnce)
@@ -28,12 +29,13 @@ func (s service) withDIDs(ctx context.Context, names []string) ([]string, error)
 		}
 		g.Go(func() error {
 			did, err := s.engine.Resolve(ctx, account)
-			if err == nil {
-				names[i] = strings.Replace(name, account, did, 1)
-			} else if errors.Is(err, atmirror.ErrHandleNotFound) || errors.Is(err, atmirror.ErrInvalid) {
+			if errors.Is(err, atmirror.ErrInvalid) {
 				return nil
+			} else if err != nil {
+				return fmt.Errorf("%s: %w", account, err)
 			}
-			return err
+			names[i] = strings.Replace(name, account, did, 1)
+			return nil
 		})
 	}
 	return names, g.Wait()

@@ -32,9 +32,12 @@ func TestOnlyOneOfTwoClaimantsHasAHandle(t *testing.T) {
 
 	var c counts
 	uri = strings.Replace(uri, ann.DID, handle, 1)
-	require.Equal(t, http.StatusOK, m.Get("/larkfeed/counts?"+url.Values{"post": {uri}, "account": {handle, "nobody.example.com"}}.Encode(), &c))
+	require.Equal(t, http.StatusOK, m.Get("/larkfeed/counts?"+url.Values{"post": {uri}, "account": {handle}}.Encode(), &c))
 	require.Equal(t, map[string]reactions{uri: {Likes: 1}}, c.Posts)
-	require.Equal(t, map[string]audience{handle: {1}, "nobody.example.com": {0}}, c.Accounts)
+	require.Equal(t, map[string]audience{handle: {1}}, c.Accounts)
+	var refusal struct{ Message string }
+	require.Equal(t, http.StatusBadRequest, m.Get("/larkfeed/counts?account=nobody.example.com&account="+handle, &refusal))
+	require.Contains(t, refusal.Message, "nobody.example.com")
 	var page reactionPage
 	require.Equal(t, http.StatusOK, m.Get("/larkfeed/reactions?post="+uri, &page))
 	require.Len(t, page.Reactions, 1)
