@@ -312,7 +312,7 @@ func Restore(ctx context.Context, cfg Config, backup io.Reader) error {
 		return errors.New("a restore needs a data directory")
 	}
 	c := cfg.engine()
-	c.Restore = backup
+	c.Restore, c.FS, c.Net = backup, machine.Of(ctx).FS, machine.Of(ctx).Net
 	return engine.Restore(ctx, c)
 }
 
