@@ -187,7 +187,7 @@ func (c Config) Validate() error {
 	if c.PLCExport != "" {
 		errs = append(errs, checkURL("PLC directory for the export", c.PLCExport, "https", "http"))
 	}
-	errs = append(errs, hosts.CheckContact(c.Contact), hosts.CheckLimits(c.HostLimits), hosts.CheckSignal(c.SignalCollection), c.access().Validate(), c.schedule().Check(), tap.Webhook{URL: c.TapWebhook}.Check())
+	errs = append(errs, hosts.CheckContact(c.Contact), hosts.CheckLimits(c.HostLimits), hosts.CheckSignal(c.SignalCollection), c.access().Validate(), c.schedule().Check(), checkLabelers(c.Labelers), tap.Webhook{URL: c.TapWebhook}.Check())
 	if len(c.Public) > 0 {
 		routes := server.Routes()
 		tap.ListRoutes(routes)
@@ -218,7 +218,7 @@ func (c Config) engine() engine.Config {
 	return engine.Config{
 		Dir: c.Dir, Relays: c.Relays, RelayIsHost: c.RelayIsHost, PLC: c.PLC, PLCExport: c.PLCExport, AllowNet: c.AllowNet, SeedFrom: c.SeedFrom, SeedLogin: seedLogin,
 		HostLimits: c.HostLimits, IgnoreBans: c.IgnoreBans, RelaysOnly: c.RelaysOnly, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0 || c.SignalCollection != "", Signal: c.SignalCollection, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
-		Exclusions: query.Exclusions(c.Exclusions), DemandsExclusions: !c.NoExclusions, Backups: c.schedule(),
+		Exclusions: query.Exclusions(c.Exclusions), DemandsExclusions: !c.NoExclusions, Backups: c.schedule(), Labelers: c.Labelers,
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret, OldSecret: c.OldSecret, Zone: c.Zone,
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,
 		CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,

@@ -39,6 +39,7 @@ type runCmd struct {
 	RelaysOnly   bool     `group:"Network" help:"Read no host's own stream when the relays fail it."`
 	AllowNet     []string `group:"Network" placeholder:"CIDR" help:"Private network in which hosts may be reached, over plain HTTP too."`
 	DNS          string   `group:"Network" name:"dns" placeholder:"IP:PORT" help:"DNS server for handles, in place of the system's. With one, handles may end in .test."`
+	Labeler      []string `group:"Network" placeholder:"DID" help:"Moderation service whose labels are verified and kept."`
 	SeedFrom     string   `group:"Network" placeholder:"URL" help:"Another mirror to backfill from. Only signatures are trusted."`
 	SeedPassword string   `group:"Network" placeholder:"TEXT" help:"That mirror's password. Prefer the variable."`
 	DIDs         string   `group:"Network" name:"dids" type:"path" placeholder:"FILE" help:"Mirror only the repos in this file, one DID a line, and those tracked later."`
@@ -114,7 +115,7 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 	return atmirror.Config{
 		Dir: c.Data, Listen: c.Listen, Password: c.Password, ReadPassword: c.ReadPassword, Public: trimmed(c.Public),
 		CacheBytes: int64(c.Cache), IdentityCacheBytes: int64(c.IdentityCache),
-		Relays: trimmed(c.Relay), RelayIsHost: trimmed(c.RelayIsHost), PLC: strings.TrimSpace(c.PLC), PLCExport: strings.TrimSpace(c.PLCExport), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword, DNS: c.DNS,
+		Relays: trimmed(c.Relay), RelayIsHost: trimmed(c.RelayIsHost), PLC: strings.TrimSpace(c.PLC), PLCExport: strings.TrimSpace(c.PLCExport), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword, DNS: c.DNS, Labelers: trimmed(c.Labeler),
 		HostLimits: trimmed(c.HostLimit), IgnoreBans: c.IgnoreBans, RelaysOnly: c.RelaysOnly, Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "" || c.SignalCollection != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret, OldSecret: c.OldSecret, Zone: strings.TrimSpace(c.Zone),
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: int64(c.CopyRate), LogBytes: int64(c.LogLimit),
