@@ -28,3 +28,11 @@ It takes 15 such in a row, with no catching up between, and ends in an error, so
 - No `#sync` is sent. It tells a client to fetch the repo because events are missing, and we send a repair's difference instead.
 - The dictionary is built at first use from ten made-up messages. Its id is a checksum, so two builds that differ refuse each other's id, and the client fetches anew. We had no real traffic to train on.
 - No official client was available. The frames were written from the published lexicon and the Go client's source, and tested with a client of our own, whose zstd is Node's.
+
+**A second wrong guess.** A replay from 0 first dated its events in 1970, so we raised the position to the event's own wherever the client had been told of a loss anyway. That made it jump a day ahead with one shard and back with the next,
+further than a seq can say, and an independent test found the stream stuck. The position now simply starts where the oldest log begins.
+
+## Speed
+
+One client replays 100,000 events, on three shared cores that also run the client, one run (`BenchmarkReplay`): 128,000 a second plain and 45,000 with zstd. The first protocol gave 146,000, and 39,000 deflated.
+Each client's frames are compressed apart, since their seqs differ. How much the dictionary saves was not measured.

@@ -54,6 +54,6 @@ at about the same CPU for each. Other processes were on the same cores and disk,
 
 The test with three clients once ended with a deleted record. A new hub repeats what lacks a saved ack at once, so a client that is short of a core can apply its old copy of a create after another has had the repeat and the delete.
 We made each client stall for 0.7 s at one event in 500. In two runs of 21,000 events, 13 and 14 then came after a later one of their repo, which did not come again. Every one was a repeat, at another client.
-We did not have the failed run's events, so that cause is inferred.
+A trace of such a failure then showed [a paused node](flaky-tests.md) in the slow client's part.
 
 No wait cures that, since a client can be slow for any time, and the manual has several clients compare revs. The test's app now does so, for just that case. A wrong order at one client, or of a first delivery, still fails it.

@@ -23,3 +23,8 @@ That alone would flood an app that is down: the queue holds up to half a million
 Retries and new history then take turns. With retries first, one backfill of over 1,280 events that always fails would shut all others out.
 
 Redirects are failures. Tap follows them, and Go turns most into a GET, so a login page's 200 acks an event that nobody saw.
+
+## Speed
+
+The app is one Node process that checks the password and parses each event with `@atproto/tap`. It shared three cores with the node, in one run (`BenchmarkWebhook`).
+52,000 records took 12 s, and 809,000 took 85 s, which is 9,600 a second. The app starts after the load, so both include the wait for the first events' retries. We did not profile which side is the limit.

@@ -91,6 +91,9 @@ func (s *session) upgrade(w http.ResponseWriter, r *http.Request, upgrader webso
 }
 
 func (h *Handler) serve(r *http.Request, s *session, req request) {
+	if s.cursor != nil {
+		s.unsent = max(s.unsent, lowest(s.cursor)+1)
+	}
 	defer h.clock.use(h.Node)()
 	ctx, cancel := context.WithCancelCause(r.Context())
 	// Break a write that is blocked on a client who does not read.

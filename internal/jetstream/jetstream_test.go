@@ -62,7 +62,7 @@ func (n *memNode) ReadChanges(ctx context.Context, shard int, req changelog.Requ
 }
 
 func (n *memNode) TailChanges(ctx context.Context, shard int, after uint64, wait time.Duration) (tail changelog.Tail, err error) {
-	if err := n.reach(ctx, shard); err != nil {
+	if err := n.reach(ctx, shard); err != nil && (wait > 0 || shard == n.down) { // A busy machine must not make a shard too late for a handshake.
 		return tail, err
 	}
 	changed := n.shards[shard].Changed()
@@ -210,7 +210,7 @@ func TestResumingFromAnyEventMissesNothing(t *testing.T) {
 	began := time.Now().Add(-time.Hour).Truncate(time.Second) // Events are counted on from a cursor's microseconds.
 	for shard, s := range f.shards {
 		s.Update(func(u changelog.Update, _ *changelog.Consumers) {
-			u.Now, u.Header.Changes.Head = began, 1
+			u.Now, u.Header.Changes.Began, u.Header.Changes.Head = began, 1, 1
 			for i := range perShard {
 				ops := []atp.Op{create(post, fmt.Sprint(shard, "-", i, "a"), "x"), create(post, fmt.Sprint(shard, "-", i, "b"), strings.Repeat("x", 200))}
 				draft, err := changelog.NewDraft(&app.Change{Kind: app.Commit, DID: didOf(shard), Since: 1, Rev: 2, Active: true, Ops: slices.Values(ops)}, nil)

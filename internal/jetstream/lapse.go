@@ -35,7 +35,7 @@ func (h *Handler) clamp(ctx context.Context) (feed.Cursor, uint64) {
 			if err == nil { // Any shard knows when the mirror began, or was restored.
 				time.AfterFunc(clampPatience, cancel)
 			}
-			starts[shard].Log, whole[shard] = tail.Log.Start, max(tail.Log.Start, tail.Log.Began, changelog.LastLoss(&tail.Log), tail.Log.Unsure)
+			starts[shard].Log, whole[shard] = max(tail.Log.Start, tail.Log.Began), max(tail.Log.Start, tail.Log.Began, changelog.LastLoss(&tail.Log), tail.Log.Unsure)
 		})
 	}
 	asking.Wait()

@@ -43,7 +43,7 @@ func (h *Handler) ServeEvents(w http.ResponseWriter, r *http.Request) {
 	}
 	p := &v2{eventsRequest: req}
 	s := h.newSession(r, p, req.from, req.resumes)
-	if p.lostUntil = s.lostUntil; s.misses() && req.seq != 0 {
+	if s.misses() && req.seq != 0 {
 		floor, _ := nextSeq(0, s.lostUntil+second)
 		httpjson.WriteError(w, httpjson.Errorf(http.StatusBadRequest, "CursorTooOld", "the log may lack events after this cursor; it has all from the seq %d", floor))
 		return
@@ -94,17 +94,13 @@ func parseEventsRequest(q url.Values, now uint64) (req eventsRequest, err error)
 }
 
 // v2 is one connection's second protocol.
-type v2 struct {
-	eventsRequest
-	lostUntil uint64
-}
+type v2 struct{ eventsRequest }
 
 // appendEvent gives unsent as the event's time, since clients also go on from that.
 func (p *v2) appendEvent(dst []byte, e *event, unsent uint64) (_ []byte, err error) {
 	if !slices.Contains(p.kinds, e.kind) {
 		return dst, nil
 	}
-	unsent = max(unsent, min(p.lostUntil, e.at)) // Whoever goes on from up to there is told of a loss anyway, so it need not say 1970.
 	if p.seq, err = nextSeq(p.seq, unsent); err != nil {
 		return nil, err
 	}

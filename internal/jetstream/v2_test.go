@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -18,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 )
 
 func TestASeqAlwaysRisesAndNeverNamesALaterTime(t *testing.T) {
@@ -163,4 +165,33 @@ func TestGoingOnFromASeqOrATimeMissesNothing(t *testing.T) {
 	require.NoError(t, c.ReadJSON(&end))
 	require.Equal(t, "ConsumerTooSlow", end.Error)
 	require.Equal(t, "400 CursorTooOld", f.refusal(fmt.Sprint("cursor=", last.Seq)))
+}
+
+func TestADayFromBeforeALossIsReplayedWithSafeTimes(t *testing.T) {
+	db := changelogtest.NewStore(t) // It must outlive the server.
+	f, yesterday := startV2(t, -1), time.Now().Add(-24*time.Hour)
+	write := func(rkey string) {
+		for id := range f.shards {
+			f.shards[id] = changelogtest.Lead(t, db, id, changelog.Era{Cluster: 1})
+			f.commit(id, create(post, rkey, ""))
+		}
+	}
+	synctest.Test(t, func(*testing.T) {
+		time.Sleep(time.Until(yesterday))
+		write("old")
+	})
+	write("new")
+	f.shards[0].Update(func(u changelog.Update, cs *changelog.Consumers) { cs.NotePossibleLoss(u, changelog.PositionAt(u.Now)) })
+
+	c := f.dial("cursor=0")
+	require.Equal(t, "OutdatedCursor", c.payload().Name)
+	for events, old := 0, 0; events < 2*len(f.shards); events++ {
+		p := c.payload()
+		if old < len(f.shards) {
+			require.WithinDuration(t, yesterday, p.Time, time.Second)
+		}
+		if p.RKey == "old" {
+			old++
+		}
+	}
 }
