@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/memory"
 )
 
 // A client's request is admitted at its first costly read, before it reserves memory, asks a peer or passes a barrier.
@@ -28,6 +30,7 @@ type requestKey struct{}
 
 // request is guarded by the lock of turns.
 type request struct {
+	stranger                bool
 	waiting, begun, dropped bool
 	firstQueued             time.Time
 	queued                  int
@@ -35,7 +38,7 @@ type request struct {
 
 // ForRequest marks the reads of one request. None can get [ErrOverloaded] once one has had a turn, so no work is done in vain.
 func ForRequest(ctx context.Context) context.Context {
-	return context.WithValue(ctx, requestKey{}, new(request))
+	return context.WithValue(ctx, requestKey{}, &request{stranger: memory.ClaimOf(ctx).Stranger()})
 }
 
 func requestOf(ctx context.Context) *request {
@@ -58,10 +61,19 @@ func (r *request) rankAt(now time.Time) time.Time {
 }
 
 type admission struct {
-	waiting  int
-	cost     time.Duration // the mean time in turns from one request's beginning to the next's
-	spent    time.Duration // in turns, since the last began
-	queuedAt time.Time     // since when the queue has not been empty
+	waiting   int
+	strangers int           // of those
+	cost      time.Duration // the mean time in turns from one request's beginning to the next's
+	spent     time.Duration // in turns, since the last began
+	queuedAt  time.Time     // since when the queue has not been empty
+}
+
+// rivalsOf counts the waiting requests for which r may be refused.
+func (a *admission) rivalsOf(r *request) int {
+	if r.stranger {
+		return a.waiting
+	}
+	return a.waiting - a.strangers
 }
 
 // admit must precede a costly read, and done must follow it.
@@ -71,11 +83,13 @@ func (t *turns) admit(ctx context.Context) (done func(), _ error) {
 	defer t.mu.Unlock()
 	if r == nil || r.waiting || r.begun {
 		return func() {}, nil
-	} else if t.isFullLocked() {
+	} else if t.isFullLocked(t.rivalsOf(r)) {
 		return nil, ErrOverloaded
 	}
 	r.waiting, r.dropped = true, false
-	t.waiting++
+	if t.waiting++; r.stranger {
+		t.strangers++
+	}
 	return func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -83,11 +97,11 @@ func (t *turns) admit(ctx context.Context) (done func(), _ error) {
 	}, nil
 }
 
-func (t *turns) isFullLocked() bool {
-	if t.waiting < leastWaiting || t.queue.Len() == 0 {
+func (t *turns) isFullLocked(waiting int) bool {
+	if waiting < leastWaiting || t.queue.Len() == 0 {
 		return false
 	}
-	perTurn := t.waiting / t.limitLocked()
+	perTurn := waiting / t.limitLocked()
 	wait := t.cost * time.Duration(perTurn)
 	return perTurn >= mostWaitingPerTurn || wait > burstWait || wait > steadyWait && time.Since(t.queuedAt) > burstWait
 }
@@ -95,7 +109,7 @@ func (t *turns) isFullLocked() bool {
 // dropsLocked refuses a request that was admitted by a wrong estimate, or during a stall.
 func (t *turns) dropsLocked(w *waiter) bool {
 	r := w.request
-	if r.waits() && t.waiting > leastWaiting && time.Since(w.rank) > burstWait {
+	if r.waits() && t.rivalsOf(r) > leastWaiting && time.Since(w.rank) > burstWait {
 		t.endWaitLocked(r)
 		r.dropped = true // for the reads that it makes at the same time
 	}
@@ -112,6 +126,8 @@ func (t *turns) beginLocked(r *request) {
 func (t *turns) endWaitLocked(r *request) {
 	if r.waiting {
 		r.waiting = false
-		t.waiting--
+		if t.waiting--; r.stranger {
+			t.strangers--
+		}
 	}
 }

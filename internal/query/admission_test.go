@@ -1,11 +1,14 @@
 package query
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/memory"
 )
 
 // The node has nothing but its queue, so a read that went any further would panic.
@@ -61,5 +64,25 @@ func TestNobodyIsRefusedForWaitingOnAnElection(t *testing.T) {
 		c.arrive(1000, 2*time.Millisecond)
 		c.running.Wait()
 		require.Zero(t, c.refused)
+	})
+}
+
+func TestStrangersGetNoOtherClientRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(t)
+		var refused atomic.Int32
+		for i := range 4000 {
+			c.running.Go(func() {
+				if i%100 == 0 {
+					c.request()
+				} else if c.read(ForRequest(memory.WithClaim(t.Context(), memory.Clients.OpenForStranger())), 40*time.Millisecond) != nil {
+					refused.Add(1)
+				}
+			})
+			time.Sleep(500 * time.Microsecond)
+		}
+		c.running.Wait()
+		require.Equal(t, 40, c.answered)
+		require.Greater(t, int(refused.Load()), 3000)
 	})
 }
