@@ -23,6 +23,7 @@ on a cluster, and the others only against the rule itself. A place names its *ru
 The protocol does not say. Answering during the first reading would show labelled posts, so reads fail until the stream has been quiet for five seconds or gives a new label.
 A labeler that stalls for that long in its history, and still answers pings, fools this. The first draft timed the quiet when the pong was read, so a follower that a failover
 had held up would have fooled itself. The ping now carries its own time.
+We also assumed that every labeler answers pings. One that never reads its socket, and only sends its own each minute, was never counted as read. Those pings count now.
 
 Once a history has been read, reads go on while the labeler is down, and an alert says so. Failing them would let any labeler's outage stop the app.
 

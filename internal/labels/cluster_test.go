@@ -303,3 +303,14 @@ func TestNoLabelIsLostWhileNodesFail(t *testing.T) {
 		}
 	})
 }
+
+func TestALabelerThatAnswersNoPingIsLoaded(t *testing.T) {
+	inAWorld(t, 1, func(t *testing.T, w *world) {
+		w.Deaf.Store(true)
+		w.SetDown(false)
+		w.Send(label{URI: did(0), Val: "a", CreatedAt: labelstest.In(-time.Hour)})
+		w.await(did(0) + " a")
+		time.Sleep(3 * time.Minute)
+		require.NotContains(t, string(w.must("/v1/status", "")), "LabelsBehind")
+	})
+}

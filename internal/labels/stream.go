@@ -15,9 +15,9 @@ import (
 const (
 	mostFrameBytes = 5 << 20
 	pingEvery      = 2 * time.Second
-	// A connection that gives no sign for silenceLimit is dead.
-	silenceLimit = 30 * time.Second
-	// A labeler that answers pings, and has sent no frame for quietFor, has sent all that it has.
+	// A connection that gives no sign for silenceLimit is dead. Some labelers answer no ping, and send their own each minute.
+	silenceLimit = 90 * time.Second
+	// A labeler that answers or sends pings, and has sent no frame for quietFor, has sent all that it has.
 	quietFor = 5 * time.Second
 )
 
@@ -45,10 +45,12 @@ func readFrames(ctx context.Context, conn *websocket.Conn, frames chan<- frame) 
 			}
 		}
 	}()
+	var passed time.Time
 	pass := func(f frame) error {
 		select {
 		case frames <- f:
-			return conn.SetReadDeadline(time.Now().Add(silenceLimit))
+			passed = time.Now()
+			return conn.SetReadDeadline(passed.Add(silenceLimit))
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -59,6 +61,12 @@ func readFrames(ctx context.Context, conn *websocket.Conn, frames chan<- frame) 
 		// The ping's own time counts, since this node may have been held up before it read the answer.
 		pinged, err := time.ParseDuration(echo)
 		return pass(frame{quiet: err == nil && pinged-waitingSince >= quietFor})
+	})
+	answer := conn.PingHandler()
+	conn.SetPingHandler(func(data string) error {
+		quiet := time.Since(passed) >= quietFor
+		_ = answer(data) // One that does not read needs none.
+		return pass(frame{quiet: quiet})
 	})
 	for f := (frame{}); ; {
 		if err := pass(f); err != nil {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,7 +30,9 @@ type Label = labeling.Label
 // Labeler serves its own did:web document and its stream. It ends with its test.
 type Labeler struct {
 	DID string
-	t   testing.TB
+	// Deaf has new connections answer no ping, and send their own each minute.
+	Deaf atomic.Bool
+	t    testing.TB
 
 	mu         sync.Mutex
 	key, shown atcrypto.PrivateKey
@@ -114,10 +117,15 @@ func (l *Labeler) subscribe(w http.ResponseWriter, r *http.Request) {
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	go func() {
-		defer cancel()
-		_, _, _ = conn.ReadMessage() // It answers pings until the client has gone.
-	}()
+	var pings <-chan time.Time
+	if l.Deaf.Load() {
+		pings = time.Tick(time.Minute)
+	} else {
+		go func() {
+			defer cancel()
+			_, _, _ = conn.ReadMessage() // It answers pings until the client has gone.
+		}()
+	}
 	sent, _ := strconv.Atoi(r.FormValue("cursor"))
 	for since := -1; ctx.Err() == nil; {
 		l.mu.Lock()
@@ -136,6 +144,8 @@ func (l *Labeler) subscribe(w http.ResponseWriter, r *http.Request) {
 		}
 		select {
 		case <-changed:
+		case <-pings:
+			_ = conn.WriteMessage(websocket.PingMessage, nil) // The test's end hangs up.
 		case <-ctx.Done():
 		}
 	}
