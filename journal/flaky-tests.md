@@ -171,3 +171,9 @@ to the other clients, and the paused node woke and wrote its copy of the create.
 
 A new queue could wait out the leases, but that adds 3 s to each failover and does nothing about events in a socket. The manual already tells an app with several clients to compare `rev`, as Tap's users must.
 The test's app did not. It now drops a repeat only if another process has handled a newer event for that record. A first delivery out of order, or one client's own disorder, still fails.
+
+## A lone voter that was quick to lead again
+
+`TestALearnerWithEntriesThatNoVoterWroteStopsNobody` failed its set-up in 32 of 240 runs on starved cores. We blamed its sleep, but the test is in virtual time, and a wait in its place changed nothing.
+It restarted the only voter, and then demanded that its log end before the learner's. That voter elects itself at once, and its new term's first entry comes after everything.
+The test now demands that the voter lacks the learner's last entry, and passed 240 of 240.

@@ -120,3 +120,15 @@ Likes and reposts are now judged as accounts, as exactly as before. The other ed
 
 The audit demanded a refusal of every consumer after a restore. It now lets one go on that brings a cursor and holds no revision from after the backup's end, and then allows it no later refusal.
 The reader made that change and the refnet tests' last step, so neither has had a second reader. No drill has been run with the new rule.
+
+## Before the fourth release
+
+A second reader compared the changed tests with their earlier forms, and found these looser. None hides a wrong record.
+
+| Test | What it no longer checks |
+|---|---|
+| `TestFiftyAddressesOfOneServerShareItsLimit` | The first two minutes. Its old body stays as an expected failure. |
+| The app of interop's Tap tests | A repeat that another client has overtaken |
+| `TestAPassFitsItsStepsToTheDisk` | A rewrite that starts before Pebble has deleted the last one's inputs. A nearly full disk can meet that order. |
+| `TestReadingBackwardsCostsFewMoreRequests` | The number of requests at a directory with no rate limit |
+| The tests against the reference network | That a deleted account is purged after each action. It may pass as deactivated until the end. |

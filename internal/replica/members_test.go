@@ -164,10 +164,9 @@ func TestALearnerWithEntriesThatNoVoterWroteStopsNobody(t *testing.T) {
 		time.Sleep(4 * testTick)
 		crash(powerLoss, a)
 		syncs.shut.Store(false)
-		a.start(b.up().ID())
-		_, _, voters := a.up().log.Group(0).State()
 		_, _, learners := b.up().log.Group(0).State()
-		require.True(t, voters.Before(learners))
+		a.start(b.up().ID())
+		require.False(t, a.up().log.Group(0).Has(learners)) // It may have begun a new term already.
 		net.set(0, "x", []byte("new"))
 		b.shows(0, "x", "new")
 	})
