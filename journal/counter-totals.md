@@ -111,6 +111,31 @@ A cap on all unfinished requests was rejected, by reasoning. Its places would be
 
 The last row favours the new build. On a quiet host the old one did not collapse either, so much of the first report's collapse was the host's doing.
 
+## Against the release, on a quiet host
+
+`scenarios/serve.toml` again, at 2a6b1dab: three runs each in turn, with a new seed each. No judged answer was wrong, of about 4M a run.
+The release's runs were ended after the 100,000 posts, and were not judged.
+
+| | 137e834 | Now | Target |
+|---|---|---|---|
+| Posts counted a second, of 100,000 asked | 275; 112; 297 | 94,500; 93,900; 95,100 | All |
+| Their p99, s | 3.8; 3.8; 3.9 | 0.26; 0.27; 0.27 | 0.02 |
+| Of 200,000 asked | | 149,900; 158,900; 173,400 | |
+| p99 lag of commits meanwhile, s | | 0.081; 0.085; 0.081 | 0.25 |
+| p99 of 50,000 `getRecord` a second, all answered, ms | 24; 25; 21 | 20.4; 17; 18 | 20 |
+| Its CPU, µs | 320; 325; 325 | **338; 339; 350** | |
+| CPU for one post's count, ms | 9.2; 10.0; 9.0 | 2.3; 2.3; 2.5 | A fifth |
+| Its p50, ms | 10; 9.8; 9.9 | 2.5; 2.5; 2.2 | |
+| Its p99, ms | 38; 35; 33 | **60; 70; 65** | |
+| CPU for a search, ms | 29; 30; 27 | 25; 23; 24 | Half |
+| Its p50, ms | 15; 14; 15 | 10; 10; 10 | |
+| Its p99, ms | 36; 32; 29 | **84; 71; 67** | |
+| Of 20,000 searches a second, answered within a second | | 568; 620; 719 | |
+| Neither answered nor refused in time, % | | 0.2; 0.1; 0 | 1 |
+| p99 lag of commits meanwhile, s (0.06 with no reads) | | 0.071; 0.064; 0.065 | 0.25 |
+
+More posts are served of 200,000 than of the 100,000 before them. Our guess is that the totals are still cold in the earlier step.
+
 ## What is left
 
 - While commits are late, the 32 requests that may always wait share an eighth of the cores.
