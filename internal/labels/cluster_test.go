@@ -252,6 +252,8 @@ func TestLabelsObeyHidingErasureAndBackups(t *testing.T) {
 		w.order("unerase", 1)
 		_, err := w.nodes[0].Labels(t.Context(), []string{post(1)})
 		require.Error(t, err, "the account has lost its labels")
+		code, _ := w.call(queryPath+"at://*", "")
+		require.Equal(t, http.StatusServiceUnavailable, code)
 		require.Len(t, w.page("/v1/labels").Labels, 2, "erased labels were still stored")
 		w.SetDown(false)
 		w.await(append(all, did(1)+" c", did(2)+" c")...)

@@ -44,11 +44,11 @@ func Find(v store.View, q Query, use func(bytes int) error) (page Page, _ error)
 			return page, cmp.Or(err, fmt.Errorf("%w of %s", ErrLoading, labeler))
 		}
 	}
+	if err := checkNotDropped(v, q.Starts); err != nil {
+		return page, err
+	}
 	after, looked := q.After, 0
 	for _, start := range q.Starts {
-		if err := checkNotDropped(v, start); err != nil {
-			return page, err
-		}
 		var from []byte
 		if rest, ok := strings.CutPrefix(after, start); ok {
 			from = []byte(rest + "\x00")
@@ -80,15 +80,22 @@ func Find(v store.View, q Query, use func(bytes int) error) (page Page, _ error)
 }
 
 // checkNotDropped covers the moments between the end of an account's erasure and the next batch.
-func checkNotDropped(v store.View, start string) error {
-	did, _ := AccountOf(start)
-	_, err := v.Get(v.Shard.LabelKey(kindDropped).Str(did), func([]byte) error {
+func checkNotDropped(v store.View, starts []string) error {
+	check := func(did string) error {
 		if erased, err := isErased(v, did); erased || err != nil {
 			return err
 		}
 		return ErrLoading
-	})
-	return err
+	}
+	for _, start := range starts {
+		did, one := AccountOf(start)
+		if !one {
+			return v.ScanValues(v.Shard.LabelKey(kindDropped), nil, func(did, _ []byte) error { return check(string(did)) })
+		} else if _, err := v.Get(v.Shard.LabelKey(kindDropped).Str(did), func([]byte) error { return check(did) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func isShown(v store.View, did string, public bool) (bool, error) {
