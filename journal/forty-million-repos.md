@@ -68,3 +68,8 @@ The store's depth cost little. In the large run, millions that met no such wait 
 | Looking for hosts that are short of keys took 12% of one node's CPU while the export was read | It is under half a core. |
 | A question still holds a place among its host's downloads | It matters only where exports have a far higher limit than questions. |
 | Three idle nodes with 30,000 hosts used 1.08 cores, without the faults of `scale/hosts` | The profile is flat: calls between nodes, Go's scheduler and the checker's own reads. |
+
+## The two misses, at three million
+
+`scale/customer` with 3M repos, at the full traffic and without the silent losses, ran once on three nodes of 8 cores, and got `ok`. The slowest node gave 503,000 identities in the fifth second after the cold restart,
+and none of 23,234 lookups was needless. That settles neither miss. Each of these nodes holds every shard, where each of the 43 had to ask the others. And two needless lookups in 170,722 would give none here three times in four.

@@ -103,3 +103,13 @@ A sudden delay stops the flow for a while, and so opens the host's stream, which
 So the age of a host's commits is a fourth sign: 3 s more than usual, eight reports running, while other hosts' in the same reports are timely. Without that last condition, a mirror that is itself behind would connect to every host.
 A slow clock gives the same sign. Its stream is then not ahead, and the age becomes the usual one. On the real program, with a delay that grew to 15 s in a minute, the worst commit took 13.6 s before and 3.1 s after, and six repairs became none.
 A host with under a commit a minute may make none while its stream is open, and then passes for one with a slow clock.
+
+## The long outage, and two relays
+
+These ran once each, on four shared cores, with all 1,000 hosts but 10,000 repos and 600 commits a second. So they test the logic, and not the backlog of ten minutes at full rate.
+
+| Run | Result |
+|---|---|
+| `relay/down` | Every host was within 5 s again after 6.7 s, and stayed so through the relay's return. No fetch. |
+| `relay/one-of-two` | The worst commit took 3.2 s, while tests filled the same cores. No fetch. |
+| `--relays-only`: the big host dropped for 20 s, and the relay down for 30 s | Every repo came right, by 3,790 repairs. |

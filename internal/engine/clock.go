@@ -10,7 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// watchClock has the directory give the date, if no reply to this node has done so
+// watchClock has a trusted server give the date, if no reply to this node has done so
 // lately, and logs when the machine's clock goes wrong.
 func (n *Node) watchClock() {
 	const tick, whileWrong, whileRight = 2 * time.Second, time.Minute, time.Hour
@@ -30,11 +30,27 @@ func (n *Node) watchClock() {
 	}
 }
 
-// askDate wants only a reply's headers, which the hosts service passes on. Any status will do.
+// askDate asks the directory, and then each relay until one has given the date. Commits may be waiting for it.
+// It wants only a reply's headers, which the hosts service passes on. Any status will do.
 func (n *Node) askDate() {
-	ctx, cancel := context.WithTimeout(n.ctx, 30*time.Second)
-	defer cancel()
-	if resp, err := n.hosts.Get(ctx, strings.TrimSuffix(n.cfg.PLC, "/")+"/_health", hosts.Repair); err == nil {
-		resp.Body.Close()
+	const headStart, patience = 2 * time.Second, 30 * time.Second
+	servers := []string{strings.TrimSuffix(n.cfg.PLC, "/")}
+	for _, src := range n.env.Sources {
+		servers = append(servers, src.Origin)
+	}
+	before := n.env.Wall.Heard()
+	for _, server := range servers {
+		n.wg.Go(func() {
+			ctx, cancel := context.WithTimeout(n.ctx, patience)
+			defer cancel()
+			if resp, err := n.hosts.Get(ctx, server+"/_health", hosts.Repair); err == nil {
+				resp.Body.Close()
+			}
+		})
+		for began := time.Now(); time.Since(began) < headStart; {
+			if !syncx.Sleep(n.ctx, headStart/20) || !n.env.Wall.Heard().Equal(before) {
+				return
+			}
+		}
 	}
 }
