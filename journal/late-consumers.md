@@ -61,3 +61,33 @@ These runs had 32 cores to themselves, at 15,000 commits/s: one node for 15 s, g
 
 None of the fixes is about commits, so the last row may differ by chance. Its 5.2 s was one commit of a repo whose first load had been fetched as the growth began, and was then lost, probably with a lead.
 It was fetched again 5 s later. The judge times a repo from its first export, and the mirror lets first loads wait while replicas are strained. That is not changed.
+
+## The whole timelines
+
+`faults` (seed 7107) and `procedures` (11495) ran at 2a6b1dab, at full load, with `--settle=120s`. **Both failed.** They had 26 cores, which were full from the first minute or so.
+The median lag with no fault was 0.25 s in `faults`, against 0.05 s on 32 quiet cores. No record or count was wrong, and `faults` matched the network 59 s after its traffic.
+
+| Step | Longest lag | Slowest consumer | What is known |
+|---|---|---|---|
+| Growth to five | **13.2 s** | **19.1 s** | The directory got no lookup for about 6 s. Not traced further. |
+| Healthy, 10 s | 1.8 s | **15.0 s** | Probably its last changes, held by the next fault |
+| Power loss on one | **16.2 s** | **14.9 s** | The growth had not ended. Two shards had only two voters, and stopped. |
+| Kill, pause, cut, mute, deaf, slow disk | 2.4 to 4.4 s | 2.1 to 4.7 s | |
+| Full disk | **5.7 s** | **5.8 s** | Not traced |
+| Old disk | 2.9 s | **15.3 s** | Not traced |
+| Wiped disk | **29 s** | **61 s** | The node with the old disk still had 20 copies catching up, and two shards had no leader. |
+| Cloned disk | **54 s** | **71 s** | The wiped node was not rebuilt. Seven groups had only two voters, and stopped. |
+| From 68 s after all had lost power | 3.4 s | **32 s** | The `full` consumer had not caught up. |
+| Rolling restart, a lost machine, a backup's first 45 s | 1.8 to 2.1 s | 1.4 to 2.6 s | The backup took 91 s. |
+| The replacement's rebuild, beside that backup | **8.8 s** | **38 s** | |
+| Drain, removal, rejoining | **Never caught up** | **55 s** | The machine's host withheld 3 to 5 cores from the drain on. |
+
+So the worst lags in `faults` are second faults: with no CPU to spare, recovery outlasts a step. Whether 32 cores would pass is not known.
+
+Two things in `procedures` are the mirror's own, and open.
+
+- **Under an overload that all nodes share, verdicts go round.** Nodes were found unfit 12 times in 83 s, mostly for applying commits late. Each handed its leads to peers that had no room either. We have not measured how much that deepens the overload.
+- **An empty node that has heard of an old cluster keeps waiting for it.** The export of the exclusions hung for 15 s and failed, so one old node still ran as the wiped ones started. One of those waited for that cluster for five minutes after its last node had been wiped, and the others waited for that one to found theirs. So the restore never began. The drill should not start a node before all have stopped.
+
+The smaller runs shared six cores with compilers and with each other: `chain` (80101), `gap` (80102) and `gray` (80103) at 3de6d386, and `zones` (80104) at 4a2b3376. `chain` is the first drill to pass the judge's present rule for restores.
+`gray` had a median lag of up to 0.5 s at a thirtieth of the load. It also broke the rule for counts 61 times. Judged again with 20 s in place of 5, only to find the cause, it broke no rule, so those counts only lacked accounts that returned late.
