@@ -1,6 +1,6 @@
 # A cluster version
 
-Base: eb0271615030
+Base: 9139854be618
 
 `scenarios/upgrade/run.sh` builds that commit, and upgrades a cluster from it to the checkout.
 

@@ -11,10 +11,12 @@ import "fmt"
 const (
 	// First is where data of formats 1 to 3 arrives, in a step that stops all nodes. No program writes those any more.
 	First = 4
+	// PacksInColumns keep records in fewer bytes.
+	PacksInColumns = 5
 )
 
 // Oldest and Newest bound this program's range. Oldest must not pass the last release's Newest.
-const Oldest, Newest = First, First
+const Oldest, Newest = First, PacksInColumns
 
 // Range is the versions at which a node can work.
 type Range struct {
