@@ -86,7 +86,7 @@ So the worst lags in `faults` are second faults: with no CPU to spare, recovery 
 
 Two things in `procedures` are the mirror's own, and open.
 
-- **Under an overload that all nodes share, verdicts go round.** Nodes were found unfit 12 times in 83 s, mostly for applying commits late. Each handed its leads to peers that had no room either. We have not measured how much that deepens the overload.
+- **Under an overload that all nodes share, verdicts go round.** Nodes were found unfit 14 times in 83 s, mostly for applying commits late. Each handed its leads to peers that had no room either. We have not measured how much that deepens the overload.
 - **An empty node that has heard of an old cluster keeps waiting for it.** The export of the exclusions hung for 15 s and failed, so one old node still ran as the wiped ones started. One of those waited for that cluster for five minutes after its last node had been wiped, and the others waited for that one to found theirs. So the restore never began. The drill should not start a node before all have stopped.
 
 The smaller runs shared six cores with compilers and with each other: `chain` (80101), `gap` (80102) and `gray` (80103) at 3de6d386, and `zones` (80104) at 4a2b3376. `chain` is the first drill to pass the judge's present rule for restores.
