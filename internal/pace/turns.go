@@ -38,9 +38,10 @@ type turns struct {
 	narrowUntil time.Time
 }
 
-// newTurns leaves an eighth of the cores to other work, which needs more than that anyway.
+// newTurns gives checks about their part of a commit's cost. With more, the rest of the work
+// queues for a core, and so do the acks on which a busy repo's next Tap event waits.
 func newTurns(cores int) *turns {
-	return &turns{wide: cores - (cores+4)/8, narrow: max(1, cores*3/8)}
+	return &turns{wide: cores - cores*3/8, narrow: max(1, cores*3/8)}
 }
 
 // FavourReaders makes a backlog leave some cores idle, for a moment that grows with the identities asked for.

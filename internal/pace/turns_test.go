@@ -56,11 +56,11 @@ func TestABacklogMakesWayForReaders(t *testing.T) {
 			}
 			require.EqualValues(t, want, checking.Load())
 		}
-		settlesAt(7)
+		settlesAt(5)
 		p.FavourReaders(1000)
 		settlesAt(3)
 		time.Sleep(1000 * readerShare)
-		settlesAt(7)
+		settlesAt(5)
 
 		for range 1000 {
 			p.FavourReaders(1000)
@@ -68,7 +68,7 @@ func TestABacklogMakesWayForReaders(t *testing.T) {
 		time.Sleep(readersLinger - time.Millisecond)
 		settlesAt(3)
 		time.Sleep(time.Millisecond)
-		settlesAt(7)
+		settlesAt(5)
 		close(finish)
 		all.Wait()
 	})
