@@ -110,7 +110,7 @@ func BenchmarkSinkWorkers(b *testing.B) {
 				s.await("the load", s.is("SELECT count(*) FROM repos", s.net.NumRepos()))
 				b.StopTimer()
 				require.NoError(b, errors.Join(sink.Stop(syscall.SIGTERM), s.is("SELECT count(*) FROM records", s.net.Records())()))
-				s.exec("TRUNCATE repos, records")
+				s.exec("TRUNCATE repos, records, atmirror_cursors")
 				s.exec("CHECKPOINT")
 				b.StartTimer()
 			}
