@@ -16,7 +16,7 @@ A trial build logged each sync, rotation and trim of the Raft log, and each appl
 | That on disk, with a beat of 20 ms | 0.38 | 0.18 | 0.71 | 63% | 515,000 | 461 |
 
 The host was busy in the last three, so they decide nothing. The first two differ by no more than later runs of one build did, and the two changes were not timed apart.
-Slow trims did fall from 18 to 4. In virtual time, with 30 ms for a deletion, one large trim held writes for 5.2 s before and for none after.
+In virtual time, with 30 ms for a deletion, one large trim held writes for 5.2 s before and for none after.
 
 **Wrong guesses.** We suspected the beat, which adds only about 20 ms to the median. Then we suspected the log's chores, but they came to 2.7 s on three nodes, and plain slow syncs to 11 s.
 
@@ -53,7 +53,7 @@ Checks are under 60% of a commit. These are p99s in seconds, with 8 s at each ra
 | 5 | 1.8; 0.31; 1.7 | 3.0; 2.4; 2.5 | 2.8; 2.9; 3.6 |
 
 A commit took 140 to 185 µs, so eight cores are full near 50,000, and higher rates hold only briefly. Without libsecp256k1, five turns cost about a tenth of the highest rate, by arithmetic.
-Five turns came too late for the release, which has seven.
+Five turns were kept. They were not timed against the third release.
 
 ## The ClickHouse sink
 
@@ -73,3 +73,19 @@ With eight workers nothing is left to overlap. Reaching 80% there would need eac
 The feed's history (2.4 to 2.7M records/s) and the export (1.5 to 1.7M) are below [the second release's figures](earlier-figures.md), of 3.5 to 3.7M and 2.0 to 2.5M.
 The simulator's records have grown by a quarter, packs are now in columns, and three other benchmarks shared the machine. No older build ran beside them, so a regression is not ruled out.
 In a profile of the history, reading columns was about a sixth of the node's time.
+
+## The last runs, on a busy host
+
+These had seven turns. `burst` was cut off after its traffic, so it has no verdict. The other rows share one mirror of 2.4 GB, except the sink's.
+
+| | First | Second | Third |
+|---|---|---|---|
+| `burst`: p99; node killed, s | 0.14; 0.18 | 0.79; 1.64 | 0.32; 0.33 |
+| Waited, s | 34 | 1,256 | 620 |
+| Backup; restore, s | 6.7; 15.3 | The script started no node in its 50 s | 4.4; 10.2 |
+| Of that restore, loading the first copies | 6.4 | | 4.8 |
+| Rebuild, s | 8.9 | 8.7 | 5.8 |
+| PostgreSQL with eight workers, records/s | Out of time | 159,000 | 182,000 |
+| Waited, s | 653 | 80 | 36 |
+
+The restore is slower than the 7.3 to 8.4 s [measured earlier](backups-in-a-bucket.md). No older build ran beside it. Over half of its time lies outside loading, so look next at founding the cluster and adding the other copies.
