@@ -747,3 +747,11 @@ An earlier run on the same seed and build also took a backup of changes, during 
 | | All stop, and the two are restored in 40 s; no lag is promised | 66 s | 7.1 s |
 
 The faults differ from the drill's timeline: they have no clone or wipe, and add the loss of three nodes and the destroyed machine. Of the drill itself, only the backup and restore of `procedures` were run on this build, at 300 commits a second. They passed.
+
+## Before the fourth release
+
+A tester who wrote none of the code recorded seven consumers and the reads of three nodes of 6 cores at 5f9b11ac: 2.42M commits at 15,000 a second, through 19 faults. No record, count, read or order was wrong.
+
+The promise of five seconds did not hold. Lag stayed under it through a kill, a pause of 8 s and a cut. After a plain restart the cluster fell behind, to 70 s, with no further fault but a pause of 1.7 s.
+The nodes were at 80 to 90% of their CPU before that, with fewer cores than the manual asks for. Their logs show [verdicts going round](late-consumers.md#the-whole-timelines): 22, and the first in the second of that stop.
+Whether those caused the backlog or only followed it is not measured. The next thing to try is to count late commits as no flaw while most nodes' cores are full.
