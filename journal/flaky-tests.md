@@ -177,3 +177,9 @@ The test's app did not. It now drops a repeat only if another process has handle
 `TestALearnerWithEntriesThatNoVoterWroteStopsNobody` failed its set-up in 32 of 240 runs on starved cores. We blamed its sleep, but the test is in virtual time, and a wait in its place changed nothing.
 It restarted the only voter, and then demanded that its log end before the learner's. That voter elects itself at once, and its new term's first entry comes after everything.
 The test now demands that the voter lacks the learner's last entry, and passed 240 of 240.
+
+## A model that demanded a needless refusal
+
+`TestAfterRestoresAConsumerEndsExactOrIsRefused` failed at seed 892488750487, every time. A consumer still had its cursor from before one restore when a second came, from a backup of the restored mirror.
+That backup named all eleven accounts that the cursor could know, and a twelfth. The log let it go on with replacements, which is right. The test's model dated from before timelines, and wanted the two sets to be equal.
+It now demands that such a cursor goes on if the log has been through its timeline, and is refused if not. A cursor that may know an account which the backup lacks must still be refused. The seed is a test of its own.

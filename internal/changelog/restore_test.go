@@ -50,14 +50,15 @@ func (m *mirror) meetings() meetings {
 	return maps.Clone(m.met)
 }
 
-// covers reports whether a holding's cursor shows that the mirror had met no account since the backup.
-func (b backup) covers(h holding) bool {
+// covers reports whether a holding's cursor shows that the backup names every account that the mirror had met.
+// A backup that names more can tell only if it has been through the cursor's timeline.
+func (b backup) covers(h holding, beenThrough bool) bool {
 	for did, cluster := range h.met {
 		if b.met[did] != cluster {
 			return false
 		}
 	}
-	return !h.at.IsZero() && len(h.met) == len(b.met)
+	return !h.at.IsZero() && (beenThrough || len(h.met) == len(b.met))
 }
 
 func (m *mirror) backup() backup {
@@ -131,6 +132,10 @@ func (c *consumer) catchUp() {
 // The network repeats nothing of what the restores take back.
 func TestAfterRestoresAConsumerEndsExactOrIsRefused(t *testing.T) {
 	eachSeed(t, (*mirror).playRestores)
+}
+
+func TestACursorFromTwoRestoresAgoGoesOnIfTheBackupNamesMoreAccounts(t *testing.T) {
+	eachSeedFrom(t, 892488750487, (*mirror).playRestores)
 }
 
 func TestAConsumerKnowsWhyAnAccountIsHiddenWhoseLoadIsWithheld(t *testing.T) {
@@ -233,7 +238,9 @@ func (c *consumer) recoverFrom(b backup) {
 	if c.replace = true; m.chance(6) {
 		c.saved.at = changelog.Position{} // It goes on from its ack.
 	}
-	if b.covers(c.saved) || c.saved.at.IsZero() && c.saved.at.Stale == changelog.Empty.Stale {
+	fork, err := m.View.Fork(c.saved.at.Timeline)
+	require.NoError(m.t, err)
+	if b.covers(c.saved, fork.Timeline != 0) || c.saved.at.IsZero() && c.saved.at.Stale == changelog.Empty.Stale {
 		require.NoError(m.t, c.connect())
 		return
 	}
