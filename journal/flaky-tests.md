@@ -183,3 +183,6 @@ The test now demands that the voter lacks the learner's last entry, and passed 2
 `TestAfterRestoresAConsumerEndsExactOrIsRefused` failed at seed 892488750487, every time. A consumer still had its cursor from before one restore when a second came, from a backup of the restored mirror.
 That backup named all eleven accounts that the cursor could know, and a twelfth. The log let it go on with replacements, which is right. The test's model dated from before timelines, and wanted the two sets to be equal.
 It now demands that such a cursor goes on if the log has been through its timeline, and is refused if not. A cursor that may know an account which the backup lacks must still be refused. The seed is a test of its own.
+
+Four of 3,200 further seeds then failed in the same line. In each, a read had handed the consumer its old cursor back, and the model had credited that cursor with accounts met since. We first blamed the reconnection alone, which mended none.
+The model now also checks directly that a consumer which goes on holds no account that the backup lacks. About 3,500 new seeds passed.

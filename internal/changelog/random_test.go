@@ -255,6 +255,9 @@ func (c *consumer) connect() error {
 	opened, err := c.m.Open(changelog.Opening{Name: c.name, From: c.saved.at, Replace: c.replace})
 	c.req = changelog.Request{Consumer: opened.Consumer, Filter: c.Filter, Replace: c.replace, From: opened.From}
 	c.held, c.parts, c.atEnd = holding{opened.From, maps.Clone(c.saved.repos), c.saved.sent, c.m.meetings(), c.m.head()}, nil, false
+	if h, _ := c.m.View.Header(); opened.From.Named != h.Changes.Named { // It has its old cursor back, and has been sent nothing since.
+		c.held.met = c.saved.met
+	}
 	return err
 }
 
@@ -314,7 +317,10 @@ func (c *consumer) read() (page changelog.Page) {
 	}
 	require.Equal(m.t, page.Path != "", c.parts != nil)
 	if c.req.From, c.req.Path = page.Next, page.Path; c.parts == nil {
-		c.held.at, c.held.met, c.held.given = page.Next, m.meetings(), m.head()
+		if met := m.meetings(); page.Next != c.held.at { // The same cursor shows no more than it did.
+			c.held.met = met
+		}
+		c.held.at, c.held.given = page.Next, m.head()
 	}
 	if page.AtEnd && (page.Next.Loads < page.Loads || m.chance(4)) {
 		m.Update(func(u changelog.Update, cs *changelog.Consumers) {

@@ -242,6 +242,9 @@ func (c *consumer) recoverFrom(b backup) {
 	require.NoError(m.t, err)
 	if b.covers(c.saved, fork.Timeline != 0) || c.saved.at.IsZero() && c.saved.at.Stale == changelog.Empty.Stale {
 		require.NoError(m.t, c.connect())
+		for did := range c.saved.repos {
+			require.Contains(m.t, b.met, did, "it goes on with an account that the backup does not name")
+		}
 		return
 	}
 	for range 2 {
