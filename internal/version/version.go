@@ -7,16 +7,18 @@ package version
 
 import "fmt"
 
-// The versions, each named for what it brought.
+// The versions.
 const (
 	// First is where data of formats 1 to 3 arrives, in a step that stops all nodes. No program writes those any more.
 	First = 4
 	// PacksInColumns keep records in fewer bytes.
 	PacksInColumns = 5
+	// Sixth adds the rows and calls that keep orders, recoveries and takedowns safe.
+	Sixth = 6
 )
 
 // Oldest and Newest bound this program's range. Oldest must not pass the last release's Newest.
-const Oldest, Newest = First, PacksInColumns
+const Oldest, Newest = First, Sixth
 
 // Range is the versions at which a node can work.
 type Range struct {
