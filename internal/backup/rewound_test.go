@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/testenv"
@@ -47,16 +48,16 @@ func TestRestoresRiseAlsoAfterThoseOfEarlierReleasesCameTo150Days(t *testing.T) 
 
 // The backup is the same whether or not those restores followed it.
 func TestARestorePassesTheIDsOfEarlierReleasesThatItsBackupNeverSaw(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-		require.Greater(t, firstID(rewound(Info{Began: now}, now)), firstID(400*24*time.Hour), "Tap's ids fall")
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	testenv.ExpectFailure(t, func(t assert.TestingT) {
+		assert.Greater(t, firstID(rewound(Info{Began: now}, now)), firstID(400*24*time.Hour), "Tap's ids fall")
 	})
 }
 
 // Too few ids are left above those.
 func TestARestorePassesTheIDsOfEarlierReleasesThatCameTo290Days(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		now, sum := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), 400*24*time.Hour
-		require.Greater(t, firstID(rewound(Info{Began: now, Rewound: sum}, now)), firstID(sum), "Tap's ids fall")
+	now, sum := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), 400*24*time.Hour
+	testenv.ExpectFailure(t, func(t assert.TestingT) {
+		assert.Greater(t, firstID(rewound(Info{Began: now, Rewound: sum}, now)), firstID(sum), "Tap's ids fall")
 	})
 }

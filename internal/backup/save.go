@@ -118,7 +118,7 @@ func (s *Source) save(ctx context.Context, _ int, req saveRequest) (saved Saved,
 	if a.Address == s.schedule.To {
 		expired = time.Now().Add(-s.schedule.Keep)
 	}
-	if err = a.Sweep(ctx, expired, m.ID); !expired.IsZero() {
+	if err = a.Sweep(ctx, m.ID, expired, m.ID); !expired.IsZero() {
 		s.note(func(st *Status) { st.SweepError = textOf(err) })
 	}
 	if err != nil {
@@ -134,7 +134,7 @@ func (s *Source) begin(ctx context.Context, a *archive.Archive, newest archive.I
 	if err != nil || b.Cluster == s.cluster.ID() && b.ID > newest && b.Order == order && (order != "" || now.Sub(b.Began).Abs() < resumeWithin) {
 		return b, err
 	} else if b.ID > newest {
-		if err := a.Sweep(ctx, time.Time{}, archive.IDAt(now.Add(-abandonedAfter))); err != nil {
+		if err := a.Sweep(ctx, newest, time.Time{}, archive.IDAt(now.Add(-abandonedAfter))); err != nil {
 			s.log.Warn("an abandoned backup could not be deleted", "err", err)
 		}
 	}

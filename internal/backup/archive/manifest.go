@@ -20,8 +20,6 @@ const (
 	backupsDir = "backups/"
 	begunKey   = "begun" + jsonSuffix
 	idLayout   = "20060102T150405.000Z"
-	// sweptAtOnce bounds the keys that a sweep holds.
-	sweptAtOnce = 1000
 )
 
 // ID names a backup after its start. Later backups have higher ones, whatever the clocks say.
@@ -123,43 +121,4 @@ func SplitAddress(address string) (archive string, id ID) {
 		return archive, id
 	}
 	return address, ""
-}
-
-// Sweep deletes the backups that began before a time, but never the newest. Then it deletes the parts
-// that no backup needs, of those up to an ID. Later ones may be of a backup that is under way.
-func (a *Archive) Sweep(ctx context.Context, before time.Time, upTo ID) error {
-	ids, err := a.IDs(ctx)
-	if err != nil {
-		return err
-	}
-	needed := map[string]bool{}
-	for i, id := range ids {
-		m, err := a.Manifest(ctx, id)
-		if errors.Is(err, ErrDamaged) { // It cannot be restored, and so needs nothing.
-			m, err = &Manifest{Begun: Begun{Began: id.time()}}, nil
-		}
-		if err == nil && m.Began.Before(before) && i < len(ids)-1 {
-			m.Shards, err = nil, a.Delete(ctx, id.key())
-		}
-		if err != nil {
-			return err
-		}
-		for _, p := range slices.Concat(m.Shards...) {
-			needed[p.Dir] = true
-		}
-	}
-	var keys []string
-	for object, err := range a.List(ctx, shardsDir) {
-		dir := path.Dir(object.Key)
-		if id := idOfDir(dir); !needed[dir] && id <= upTo && !id.time().IsZero() {
-			keys = append(keys, object.Key)
-		}
-		if err == nil && len(keys) == sweptAtOnce {
-			keys, err = keys[:0], a.Delete(ctx, keys...)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return a.Delete(ctx, keys...)
 }

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/larkfeed/atmirror/internal/bucket"
 )
 
 const (
@@ -66,9 +64,8 @@ func (a *Archive) WritePart(ctx context.Context, chain Chain, write func(w io.Wr
 	})
 	if *open, err = out.close(err); err == nil {
 		return a.putJSON(ctx, p.Dir+doneName, chain)
-	} else if keys, err := bucket.Keys(ctx, a, p.Dir+"/"); err == nil {
-		_ = a.Delete(ctx, keys...) // Otherwise a later sweep does.
 	}
+	_ = a.deletePart(ctx, p.Dir) // Otherwise a later sweep does.
 	return err
 }
 

@@ -1,0 +1,115 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/bucket"
+	"github.com/larkfeed/atmirror/internal/bucket/membucket"
+)
+
+// omitting leaves the keys that contain a text out of its listings.
+type omitting struct {
+	bucket.Bucket
+	text string
+}
+
+func (b omitting) List(ctx context.Context, prefix string) iter.Seq2[bucket.Object, error] {
+	return func(yield func(bucket.Object, error) bool) {
+		for object, err := range b.Bucket.List(ctx, prefix) {
+			if !strings.Contains(object.Key, b.text) && !yield(object, err) {
+				return
+			}
+		}
+	}
+}
+
+// misreading answers for one key with an error, or else with no bytes.
+type misreading struct {
+	bucket.Bucket
+	key string
+	err error
+}
+
+func (b misreading) Get(ctx context.Context, key string, offset int64) (io.ReadCloser, error) {
+	if key == b.key {
+		return io.NopCloser(strings.NewReader("")), b.err
+	}
+	return b.Bucket.Get(ctx, key, offset)
+}
+
+// fiveBackups are an hour apart. The third and the fourth build on the second, and each has left a failed try behind.
+func fiveBackups(t *testing.T) (a *Archive, all []*Manifest) {
+	a = &Archive{Bucket: new(membucket.Bucket)}
+	for i := range 5 {
+		m := &Manifest{Begun: Begun{ID: IDAt(time.Now()), Began: time.Now()}}
+		for range 2 {
+			var chain Chain
+			if i == 2 || i == 3 {
+				chain = append(chain, all[i-1].Shards[0]...)
+			}
+			m.Shards = []Chain{append(chain, Part{Dir: NewDir(0, m.ID)})}
+			require.NoError(t, a.WritePart(t.Context(), m.Shards[0], func(w io.Writer, cut func() error) error {
+				_, err := io.WriteString(w, "rows")
+				return errors.Join(err, cut())
+			}))
+		}
+		require.NoError(t, a.Finish(t.Context(), m))
+		all = append(all, m)
+		time.Sleep(time.Hour)
+	}
+	return a, all
+}
+
+func TestNoBadReplyMakesASweepHarmABackup(t *testing.T) {
+	for name, spoil := range map[string]func(bucket.Bucket, ID) bucket.Bucket{
+		"no fault":                func(b bucket.Bucket, _ ID) bucket.Bucket { return b },
+		"no manifest is listed":   func(b bucket.Bucket, _ ID) bucket.Bucket { return omitting{b, backupsDir} },
+		"no part is listed":       func(b bucket.Bucket, _ ID) bucket.Bucket { return omitting{b, shardsDir} },
+		"a manifest is unlisted":  func(b bucket.Bucket, id ID) bucket.Bucket { return omitting{b, id.key()} },
+		"a manifest comes empty":  func(b bucket.Bucket, id ID) bucket.Bucket { return misreading{b, id.key(), nil} },
+		"a manifest is not found": func(b bucket.Bucket, id ID) bucket.Bucket { return misreading{b, id.key(), fs.ErrNotExist} },
+		"a manifest's read fails": func(b bucket.Bucket, id ID) bucket.Bucket { return misreading{b, id.key(), io.ErrUnexpectedEOF} },
+	} {
+		for victim := range 5 {
+			t.Run(fmt.Sprint(name, " ", victim), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					a, all := fiveBackups(t)
+					kept, last := all[3:], all[4].ID
+					requireKept := func() {
+						for _, m := range kept {
+							_, err := a.Manifest(t.Context(), m.ID)
+							require.NoError(t, err)
+							for _, p := range m.Shards[0] {
+								r := a.ReadPart(t.Context(), p)
+								defer r.Close()
+								require.NoError(t, r.Check())
+							}
+						}
+					}
+					t.Log((&Archive{Bucket: spoil(a.Bucket, all[victim].ID)}).Sweep(t.Context(), last, kept[0].Began, last))
+					requireKept()
+
+					require.NoError(t, a.Sweep(t.Context(), last, kept[0].Began, last))
+					requireKept()
+					ids, err := a.IDs(t.Context())
+					require.NoError(t, err)
+					require.Equal(t, []ID{kept[0].ID, last}, ids)
+					parts, err := a.Stored(t.Context(), 0)
+					require.NoError(t, err)
+					require.Len(t, parts, 4, "the next sweep deletes all the rest")
+				})
+			})
+		}
+	}
+}
