@@ -90,8 +90,10 @@ type Config struct {
 	FeedBytes int64
 	// TapAckTimeout is how long /channel waits for an ack before it sends an event again. Zero means a minute.
 	TapAckTimeout time.Duration
-	// TapWebhook, if set, is a URL to which the events are posted in place of the channel, with the Password.
+	// TapWebhook, if set, is a URL to which the events are posted in place of the channel.
 	TapWebhook string
+	// TapPassword, as the user admin's, opens only Tap's routes. It is sent to the TapWebhook, unless that URL has a user.
+	TapPassword string
 
 	// Chosen mirrors only the repos in DIDs and those given to [Engine.Track].
 	// A list of DIDs implies it.
@@ -167,7 +169,7 @@ type Exclusions struct {
 func ReadOnly(h http.Handler) http.Handler { return server.ReadOnly{Handler: h} }
 
 func (c Config) access() server.Access {
-	return server.Access{Password: c.Password, ReadPassword: c.ReadPassword, Public: c.Public}
+	return server.Access{Password: c.Password, ReadPassword: c.ReadPassword, TapPassword: c.TapPassword, Public: c.Public}
 }
 
 func (c Config) schedule() backup.Schedule {
@@ -187,7 +189,7 @@ func (c Config) Validate() error {
 	if c.PLCExport != "" {
 		errs = append(errs, checkURL("PLC directory for the export", c.PLCExport, "https", "http"))
 	}
-	errs = append(errs, hosts.CheckContact(c.Contact), hosts.CheckLimits(c.HostLimits), hosts.CheckSignal(c.SignalCollection), c.access().Validate(), c.schedule().Check(), checkLabelers(c.Labelers), tap.Webhook{URL: c.TapWebhook}.Check())
+	errs = append(errs, hosts.CheckContact(c.Contact), hosts.CheckLimits(c.HostLimits), hosts.CheckSignal(c.SignalCollection), c.access().Validate(), c.schedule().Check(), checkLabelers(c.Labelers), tap.Webhook{URL: c.TapWebhook, Password: c.TapPassword}.Check(c.Password, c.ReadPassword, c.Secret, c.OldSecret))
 	if len(c.Public) > 0 {
 		routes := server.Routes()
 		tap.ListRoutes(routes)
@@ -259,7 +261,7 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 		return nil, err
 	}
 	tapFilter, _ := collections.Parse(cfg.TapCollections) // Validate has checked it.
-	webhook := tap.Webhook{URL: cfg.TapWebhook, Password: cfg.Password, Net: on.Net}
+	webhook := tap.Webhook{URL: cfg.TapWebhook, Password: cfg.TapPassword, Net: on.Net}
 	channel := tap.New(tap.Config{Collections: tapFilter, AckTimeout: cfg.TapAckTimeout, Webhook: webhook, Logger: cfg.Logger})
 	inner := cfg.engine()
 	inner.FS, inner.Net, inner.Clock = on.FS, on.Net, on.Clock

@@ -55,7 +55,8 @@ type runCmd struct {
 
 	TapCollections []string      `group:"Tap" env:"ATMIRROR_TAP_COLLECTIONS,TAP_COLLECTION_FILTERS" placeholder:"NSID" help:"Send only these collections on /channel."`
 	TapAckTimeout  time.Duration `group:"Tap" env:"ATMIRROR_TAP_ACK_TIMEOUT,TAP_RETRY_TIMEOUT" placeholder:"TIME" help:"Wait for an ack on /channel before an event is sent again (default 1m)."`
-	TapWebhook     string        `group:"Tap" env:"ATMIRROR_TAP_WEBHOOK,TAP_WEBHOOK_URL" placeholder:"URL" help:"Post each event to this URL, with the password, in place of /channel."`
+	TapWebhook     string        `group:"Tap" env:"ATMIRROR_TAP_WEBHOOK,TAP_WEBHOOK_URL" placeholder:"URL" help:"Post each event to this URL, in place of /channel."`
+	TapPassword    string        `group:"Tap" env:"ATMIRROR_TAP_PASSWORD,TAP_ADMIN_PASSWORD" placeholder:"TEXT" help:"Password that opens only Tap's routes, and is sent to the webhook. Prefer the variable."`
 
 	BackupTo    string        `group:"Backups" placeholder:"URL" help:"Keep backups and exclusions in this folder, like s3://bucket/mirror."`
 	BackupEvery time.Duration `group:"Backups" placeholder:"TIME" help:"Time from one backup to the next (default 24h)."`
@@ -119,7 +120,7 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 		HostLimits: trimmed(c.HostLimit), IgnoreBans: c.IgnoreBans, RelaysOnly: c.RelaysOnly, Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "" || c.SignalCollection != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret, OldSecret: c.OldSecret, Zone: strings.TrimSpace(c.Zone),
 		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: int64(c.CopyRate), LogBytes: int64(c.LogLimit),
-		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout, TapWebhook: strings.TrimSpace(c.TapWebhook), FeedAge: c.FeedKeep, FeedBytes: int64(c.FeedSize),
+		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout, TapWebhook: strings.TrimSpace(c.TapWebhook), TapPassword: c.TapPassword, FeedAge: c.FeedKeep, FeedBytes: int64(c.FeedSize),
 		BackupTo: strings.TrimSpace(c.BackupTo), BackupEvery: c.BackupEvery, BackupKeep: c.BackupKeep,
 		SignalCollection: strings.TrimSpace(c.SignalCollection), Apps: p.Apps, Routes: p.Routes,
 	}
@@ -160,7 +161,7 @@ func (c *runCmd) config(p *Program) (cfg atmirror.Config, err error) {
 	if cfg.Exclusions, err = c.exclusions(); err != nil {
 		return cfg, err
 	}
-	return cfg, errors.Join(cfg.Validate(), checkTapVariables(cfg.Chosen, cfg.Password))
+	return cfg, errors.Join(cfg.Validate(), checkTapVariables(cfg.Chosen))
 }
 
 func (c *runCmd) exclusions() (atmirror.Exclusions, error) {

@@ -27,7 +27,7 @@ var tapSettings = []tapSetting{
 	{"bind", "use --listen", false},
 	{"relay-url", "use --relay", false},
 	{"plc-url", "use --plc", false},
-	{"admin-password", "use ATMIRROR_PASSWORD", false},
+	{"admin-password", "use --tap-password, and ATMIRROR_PASSWORD for the routes that Tap lacks", false},
 	{"collection-filters", "use --tap-collections", false},
 	{"webhook-url", "use --tap-webhook", false},
 	{"retry-timeout", "use --tap-ack-timeout", false},
@@ -44,7 +44,7 @@ func explainTapSetting(name string) error {
 }
 
 // checkTapVariables refuses an environment, left over from Tap, that asks for what the node would not do.
-func checkTapVariables(chosen bool, password string) error {
+func checkTapVariables(chosen bool) error {
 	var errs []error
 	for _, s := range tapSettings {
 		name := variableName("TAP_", s.flag)
@@ -54,9 +54,6 @@ func checkTapVariables(chosen bool, password string) error {
 	}
 	if isFalse(os.Getenv("TAP_FULL_NETWORK")) && !chosen {
 		errs = append(errs, errors.New("TAP_FULL_NETWORK is off, but this node would mirror the whole network: add --chosen, or unset it"))
-	}
-	if os.Getenv("TAP_ADMIN_PASSWORD") != "" && password == "" {
-		errs = append(errs, errors.New("TAP_ADMIN_PASSWORD is not read, so this node would have no password: set ATMIRROR_PASSWORD"))
 	}
 	return errors.Join(errs...)
 }

@@ -30,6 +30,15 @@ var watchRoutes = []string{
 	"GET /v1/collections", "GET /v1/repos", "GET /v1/repos/{did}", "GET /v1/repos/{did}/handle", "GET /v1/repos/{did}/erasure", "POST /v1/identities", "GET /health", "GET /info/{did}", "GET /stats/{name}",
 }
 
+// tapRoutes are all that Tap's password opens, as they are in Tap itself. Webhooks send that password out.
+var tapRoutes = func() *http.ServeMux {
+	mux := http.NewServeMux()
+	for _, pattern := range []string{"GET /channel", "POST /repos/add", "POST /repos/remove", "GET /resolve/{did}", "GET /info/{did}", "GET /stats/{name}", "GET /health"} {
+		mux.Handle(pattern, http.NotFoundHandler())
+	}
+	return mux
+}()
+
 const (
 	protocolPath = "/xrpc/"
 	sharedFiles  = "GET /ui/"
@@ -37,7 +46,7 @@ const (
 
 // Access says who may use a node's routes. Its zero value lets loopback do everything, and nobody else anything.
 type Access struct {
-	Password, ReadPassword string
+	Password, ReadPassword, TapPassword string
 	// Public holds the paths under which the protocol's reads and an app's need no password.
 	Public []string
 }
@@ -47,6 +56,8 @@ func (a Access) Validate() error {
 	switch {
 	case a.Password == "" && (a.ReadPassword != "" || len(a.Public) > 0):
 		return errors.New("a read password or public paths need a password for everything else: set ATMIRROR_PASSWORD")
+	case a.Password == "" && a.TapPassword != "":
+		return errors.New("TAP_ADMIN_PASSWORD covers only Tap's routes, and the others need a password too: set ATMIRROR_PASSWORD")
 	case a.Password != "" && a.Password == a.ReadPassword:
 		return errors.New("the read password must differ from the password")
 	}
@@ -58,16 +69,23 @@ func (a Access) Validate() error {
 	return nil
 }
 
-// granted returns the level of a request's credentials. The read password goes with any
+// granted returns the level of a request's credentials on its route. The read password goes with any
 // user name, so that it works in every client that logs in as the admin.
 func (a Access) granted(r *http.Request) level {
 	switch user, password, _ := r.BasicAuth(); {
 	case a.Password == "" || equalSecrets(user+":"+password, nodeapi.AdminUser+":"+a.Password):
 		return admin
+	case a.TapPassword != "" && equalSecrets(user+":"+password, nodeapi.AdminUser+":"+a.TapPassword) && isTaps(r):
+		return admin
 	case a.ReadPassword != "" && equalSecrets(password, a.ReadPassword):
 		return reader
 	}
 	return anyone
+}
+
+func isTaps(r *http.Request) bool {
+	_, pattern := tapRoutes.Handler(r)
+	return pattern != ""
 }
 
 func equalSecrets(a, b string) bool {

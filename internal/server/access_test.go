@@ -45,7 +45,7 @@ func patternsIn(v reflect.Value) (patterns []string) {
 
 func startGuarded(t *testing.T, public ...string) (m *mirrortest.Mirror, patterns []string) {
 	m = mirrortest.Start(t, mirrortest.Small(8, 0), atmirror.Config{
-		Password: "root", ReadPassword: "look", Public: public,
+		Password: "root", ReadPassword: "look", TapPassword: "tap", Public: public,
 		Routes: func(mux *http.ServeMux, _ *atmirror.Engine) {
 			ok := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
 			for _, pattern := range []string{"GET /app/", "POST /app/write", "GET /apple", "GET /{name}"} {
@@ -85,6 +85,7 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 	}
 	app, otherApp, files := []string{"GET /app/", "POST /app/read"}, []string{"GET /apple", "GET /{name}"}, []string{"GET /ui/"}
 	stream := []string{"GET /subscribe"}
+	taps := []string{"GET /channel", "POST /repos/add", "POST /repos/remove", "GET /resolve/{did}", "GET /info/{did}", "GET /stats/{name}", "GET /health"}
 	reads := slices.Concat(protocol, stream, app, otherApp, files, []string{
 		"GET /status/", "GET /metrics", "GET /v1/status", "GET /v1/history", "GET /v1/cluster", "GET /v1/hosts", "GET /v1/consumers", "GET /v1/apps", "GET /v1/collections",
 		"GET /v1/repos", "GET /v1/repos/{did}", "GET /v1/repos/{did}/handle", "GET /v1/repos/{did}/erasure", "POST /v1/identities", "GET /health", "GET /info/{did}", "GET /stats/{name}",
@@ -108,10 +109,10 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 				url := m.URL + regexp.MustCompile(`{.*?}`).ReplaceAllString(path, "x") + "?seconds=1&node=none"
 				public, probe := slices.Contains(c.public, pattern), path == "/readyz" || path == "/restartz"
 				for login, refusal := range map[string]int{
-					"": 401, "admin:": 401, "admin:wrong": 401, "reader:root": 401, "reader:look": 403, "admin:look": 403, "admin:root": 0,
+					"": 401, "admin:": 401, "admin:wrong": 401, "reader:root": 401, "reader:look": 403, "admin:look": 403, "admin:root": 0, "admin:tap": 401, "reader:tap": 401,
 				} {
 					code, header := ask(t, method, url, login)
-					if public || probe || refusal == 0 || refusal == 403 && slices.Contains(reads, pattern) {
+					if public || probe || refusal == 0 || refusal == 403 && slices.Contains(reads, pattern) || login == "admin:tap" && slices.Contains(taps, pattern) {
 						assert.NotContains(t, []int{401, 403}, code, "%s as %q", pattern, login)
 					} else {
 						assert.Equal(t, refusal, code, "%s as %q", pattern, login)

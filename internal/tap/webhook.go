@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,10 +41,21 @@ type Webhook struct {
 	Net machine.Network
 }
 
-// Check leaves the URL out of its error, since it may hold a secret.
-func (w Webhook) Check() error {
-	if u, err := url.Parse(w.URL); w.URL != "" && (err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https") {
+// Check also refuses a webhook that would send out one of the node's secrets. It leaves the URL out of its error.
+func (w Webhook) Check(secrets ...string) error {
+	if w.URL == "" {
+		return nil
+	}
+	u, err := url.Parse(w.URL)
+	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return errors.New("the webhook needs a URL with its scheme, like http://localhost:3000/webhook")
+	}
+	sent := w.Password
+	if u.User != nil {
+		sent, _ = u.User.Password()
+	}
+	if sent != "" && slices.Contains(secrets, sent) {
+		return errors.New("the webhook's password is sent out with each event, so it must differ from ATMIRROR_PASSWORD, the read password and the cluster's secret")
 	}
 	return nil
 }
@@ -181,7 +193,9 @@ func (p *poster) post(ctx context.Context, event []byte) error {
 	}
 	defer resp.Body.Close()
 	_, _ = io.CopyN(io.Discard, resp.Body, maxReplyBytes)
-	if resp.StatusCode/100 != 2 {
+	if resp.StatusCode == http.StatusUnauthorized {
+		return errors.New("it answers with status 401: set TAP_ADMIN_PASSWORD to the password that it expects")
+	} else if resp.StatusCode/100 != 2 {
 		return fmt.Errorf("it answers with status %d", resp.StatusCode)
 	}
 	return nil
