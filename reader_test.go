@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/apptest"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // keyed indexes each record under the key that it names, and adds its number to that key's counter.
@@ -53,7 +54,7 @@ func allPages[T any](t *testing.T, rg atmirror.Range, read func(atmirror.Range) 
 
 func TestRangesAgreeWithAModel(t *testing.T) {
 	t.Parallel()
-	seed := rand.Uint64()
+	seed := testenv.Seed(t)
 	t.Log("seed", seed)
 	rng := rand.New(rand.NewPCG(seed, 0))
 	word := func(most int) (w string) {

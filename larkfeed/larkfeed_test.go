@@ -2,7 +2,6 @@ package larkfeed
 
 import (
 	"maps"
-	"math/rand/v2"
 	"net/url"
 	"slices"
 	"strconv"
@@ -14,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -61,7 +61,7 @@ func truthOf(net *sim.Network) truth {
 }
 
 func TestAnswersAreExactAfterDeletesAndTakedowns(t *testing.T) {
-	m := start(t, mirrortest.Small(rand.Uint64(), time.Second))
+	m := start(t, mirrortest.Small(testenv.Seed(t), time.Second))
 	before := truthOf(m.Net)
 	require.NoError(t, m.Net.Play(t.Context()))
 	m.Converge()

@@ -4,7 +4,6 @@ package larkfeed
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -23,7 +22,7 @@ import (
 
 func TestPage(t *testing.T) {
 	b := testenv.StartBrowser(t)
-	m := start(t, mirrortest.Small(rand.Uint64(), 3*time.Second))
+	m := start(t, mirrortest.Small(testenv.Seed(t), 3*time.Second))
 	awaitLikes := func() {
 		b.Await(fmt.Sprintf("document.querySelector('#totals > :nth-child(2) .figure')?.innerText === %q", humanize.Comma(int64(truthOf(m.Net).Collections[likes]))))
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/testenv"
@@ -50,15 +51,15 @@ func TestALargeExportThatWasBrokenForLongIsLoadedWithinTenMinutes(t *testing.T) 
 }
 
 func TestLostCommitsThatCancelOutAreNoticedOnAHostWithoutSince(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		g := loadedRig(t)
-		const path = "app.test.note/brief"
-		g.truth.repo.Commit(verifytest.Put(path, map[string]any{"n": 1}))
-		g.truth.repo.Commit(verifytest.Delete(path))
-		c := g.truth.commit()
-		c.Since = 0
-		g.deliver(c.Frame(1))
-		require.Empty(t, g.changes, "a commit was applied although the two before it were lost")
+	g := loadedRig(t)
+	const path = "app.test.note/brief"
+	g.truth.repo.Commit(verifytest.Put(path, map[string]any{"n": 1}))
+	g.truth.repo.Commit(verifytest.Delete(path))
+	c := g.truth.commit()
+	c.Since = 0
+	g.deliver(c.Frame(1))
+	testenv.ExpectFailure(t, func(t assert.TestingT) {
+		assert.Empty(t, g.changes, "a commit was applied although the two before it were lost")
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/testenv"
@@ -21,16 +22,16 @@ func TestAKeyWhoseOperationIsRemovedInSilenceSignsNothing(t *testing.T) {
 }
 
 func TestAFormerHostIsNotBelievedWhenTheWholeDirectoryOmitsTheMove(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		d := followedRig(t)
-		d.deliver(d.change(func(a *account) { a.id.Host = "https://two.test"; d.rotate(a) })...)
-		d.catchUp()
-		d.run(time.Hour)
-		d.exports = func(Operation) ExportWord { return ExportLacks }
-		d.leaveBehind()
-		d.announce()
-		d.run(time.Minute)
-		require.Equal(t, d.truth.id, d.held())
+	d := followedRig(t)
+	d.deliver(d.change(func(a *account) { a.id.Host = "https://two.test"; d.rotate(a) })...)
+	d.catchUp()
+	d.run(time.Hour)
+	d.exports = func(Operation) ExportWord { return ExportLacks }
+	d.leaveBehind()
+	d.announce()
+	d.run(time.Minute)
+	testenv.ExpectFailure(t, func(t assert.TestingT) {
+		assert.Equal(t, d.truth.id, d.held())
 	})
 }
 
@@ -46,21 +47,25 @@ func TestAKeyThatCameAndWentBetweenTwoLookupsIsNotBelieved(t *testing.T) {
 }
 
 func TestWithoutALogAnOlderKeyThatWasNeverSeenIsNotBelieved(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		d := newDirectoryRig(t, false)
-		d.becomeWeb()
-		d.sweep(10)
-		d.change(d.rotate)
-		d.deliver(d.change(d.rotate)...)
-		d.sweep(10)
-		d.document = &d.log[1].id
-		d.announce()
-		d.run(time.Second)
-		require.False(t, d.HasKey(d.w) && d.Key == d.log[1].id.Key)
+	d := newDirectoryRig(t, false)
+	d.becomeWeb()
+	d.sweep(10)
+	d.change(d.rotate)
+	d.deliver(d.change(d.rotate)...)
+	d.sweep(10)
+	d.document = &d.log[1].id
+	d.announce()
+	d.run(time.Second)
+	testenv.ExpectFailure(t, func(t assert.TestingT) {
+		assert.False(t, d.HasKey(d.w) && d.Key == d.log[1].id.Key)
 	})
 }
 
 // See journal/bugs/thiefs-commit-is-served.md.
 func TestAThiefsCommitIsUndoneBeforeTheOwnersNext(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) { robbedRig(t).inStep() })
+	d := robbedRig(t)
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, d.Served()) })
+	if d.Served() {
+		d.inStep()
+	}
 }

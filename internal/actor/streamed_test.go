@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -71,15 +72,15 @@ func TestAfterARepairOnlyTheCommitsOfTheFirstLoadMakeItNews(t *testing.T) {
 
 // See journal/bugs/forged-old-frame-repeats-a-load.md.
 func TestAForgedOldFrameMakesNoLoadNews(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		g := newRig(t)
-		// The commit and its signature are true, and the stream is long past it. Only the list of operations is forged.
-		wrapped := g.truth.commit()
-		wrapped.Ops[0].Path = "app.test.note/" + atp.RevAt(time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC), 0).String()
-		g.frames(3)
-		g.sweep(1)
-		g.InLog.Ahead = g.Rev
-		g.deliver(wrapped.Frame(1))
-		require.False(t, g.InLog.Untold)
+	g := newRig(t)
+	// The commit and its signature are true, and the stream is long past it. Only the list of operations is forged.
+	wrapped := g.truth.commit()
+	wrapped.Ops[0].Path = "app.test.note/" + atp.RevAt(time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC), 0).String()
+	g.frames(3)
+	g.sweep(1)
+	g.InLog.Ahead = g.Rev
+	g.deliver(wrapped.Frame(1))
+	testenv.ExpectFailure(t, func(t assert.TestingT) {
+		assert.False(t, g.InLog.Untold)
 	})
 }

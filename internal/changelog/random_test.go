@@ -22,11 +22,12 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 var (
 	seeds     = flag.Int("seeds", 12, "how many seeds each random test runs")
-	firstSeed = flag.Uint64("seed", 0, "the first of them; random if 0")
+	firstSeed = flag.Uint64("seed", 0, "the first of them; ATMIRROR_TEST_SEED if 0")
 )
 
 type records = changelogtest.Records
@@ -59,7 +60,7 @@ func eachSeed(t *testing.T, test func(*mirror)) { eachSeedFrom(t, *firstSeed, te
 func eachSeedFrom(t *testing.T, first uint64, test func(*mirror)) {
 	t.Parallel()
 	if first == 0 {
-		first = rand.Uint64N(1 << 40)
+		first = testenv.Seed(t)
 	}
 	db := changelogtest.NewStore(t)
 	for i := range *seeds {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
@@ -100,17 +101,17 @@ func TestALoneNodeThatIsToGrowWaitsForOnePeerOrAnOrder(t *testing.T) {
 // See journal/bugs/what-a-disk-cannot-know.md.
 func TestAWipedNodeWithoutItsSettingsFoundsNoCluster(t *testing.T) {
 	t.Parallel()
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		bare := false
-		s := startStore(t, clustertest.Options{Nodes: 3, Configure: func(_ *clustertest.Node, cfg *cluster.Config) {
-			if bare {
-				require.NoError(t, cfg.Listener.Close())
-				cfg.Listener, cfg.Join, cfg.Secret = nil, nil, ""
-			}
-		}})
-		bare = true
-		s.Nodes[2].Wipe()
-		require.Error(t, s.Nodes[2].TryStart(s.Context()))
+	bare := false
+	s := startStore(t, clustertest.Options{Nodes: 3, Configure: func(_ *clustertest.Node, cfg *cluster.Config) {
+		if bare {
+			require.NoError(t, cfg.Listener.Close())
+			cfg.Listener, cfg.Join, cfg.Secret = nil, nil, ""
+		}
+	}})
+	bare = true
+	s.Nodes[2].Wipe()
+	testenv.ExpectFailure(t, func(t assert.TestingT) {
+		assert.Error(t, s.Nodes[2].TryStart(s.Context()))
 	})
 }
 

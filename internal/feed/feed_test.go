@@ -25,6 +25,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 type wireOp struct {
@@ -123,7 +124,7 @@ func (n *memNode) load(repos, size int) (dids []string) {
 // random, must end up with every change once, whole and in order.
 func TestEveryChangeOnceAcrossReconnects(t *testing.T) {
 	t.Parallel()
-	seed := rand.Uint64()
+	seed := testenv.Seed(t)
 	t.Log("seed", seed)
 	r, node := rand.New(rand.NewPCG(seed, 0)), newMemNode(t, 5)
 	node.load(8, 3000)

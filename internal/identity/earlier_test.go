@@ -20,6 +20,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
+
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // longDirectory takes a second for each page, and can grow meanwhile.
@@ -153,7 +155,8 @@ func TestALongLogGivesOnlyCurrentEntriesFromItsFirstPagesOn(t *testing.T) {
 
 func TestReadingBackwardsCostsFewMoreRequests(t *testing.T) {
 	t.Parallel()
-	for name, step := range map[string]func() int64{"dense": dense, "with gaps": func() int64 { return 1 + rand.Int64N(2) }} {
+	gaps := testenv.Rand(t)
+	for name, step := range map[string]func() int64{"dense": dense, "with gaps": func() int64 { return 1 + gaps.Int64N(2) }} {
 		synctest.Test(t, func(t *testing.T) {
 			d, m := newLongDirectory(200), &mirror{held: map[string]Entry{}}
 			d.add(100_000, rand.New(rand.NewPCG(1, 1)), step)

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 const delay = 10 * time.Millisecond
@@ -34,13 +36,13 @@ func pair(t *testing.T, test func(t *testing.T, n *Network, server *Process, nea
 
 func TestBytesArriveWholeAndInOrderThroughCuts(t *testing.T) {
 	pair(t, func(t *testing.T, n *Network, _ *Process, near, far net.Conn) {
-		sent := make([]byte, 8*window)
+		sent, rng := make([]byte, 8*window), testenv.Rand(t)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
 		go func() {
 			defer near.Close()
 			for rest := sent; len(rest) > 0; {
-				written, _ := near.Write(rest[:1+rand.IntN(min(len(rest), window/4))])
-				if rest = rest[written:]; rand.IntN(4) == 0 {
+				written, _ := near.Write(rest[:1+rng.IntN(min(len(rest), window/4))])
+				if rest = rest[written:]; rng.IntN(4) == 0 {
 					time.AfterFunc(time.Second, n.Cut(0, 1))
 				}
 			}

@@ -102,7 +102,7 @@ func (tr *trial) write(n *node, group uint16, l *Lead) {
 		must(b.Set(key(group, "length"), []byte(strconv.Itoa(at)), nil))
 		must(b.Set(linkKey(group, at), []byte(name), nil))
 		must(b.Merge(key(group, "count"), []byte{1}, nil))
-		must(b.Set(key(group, "ballast"), make([]byte, rand.IntN(1<<rand.IntN(15))), nil))
+		must(b.Set(key(group, "ballast"), make([]byte, tr.luck.IntN(1<<tr.luck.IntN(15))), nil))
 		l.Propose(b.Repr(), func() {
 			if !n.dead.Load() {
 				tr.histories[group].note(at, name)
@@ -130,7 +130,7 @@ func (tr *trial) write(n *node, group uint16, l *Lead) {
 // watch reads from a machine in each way that promises something, until ctx ends.
 func (tr *trial) watch(ctx context.Context, m *machine) {
 	for ; ctx.Err() == nil; time.Sleep(testTick / 2) {
-		n, group := m.up(), uint16(rand.IntN(faultGroups))
+		n, group := m.up(), uint16(tr.luck.IntN(faultGroups))
 		floors, ok := tr.floors.Load(n)
 		if !ok {
 			continue

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/memdisk"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 const (
@@ -29,6 +30,7 @@ const (
 // network is a set of machines and the links between them.
 type network struct {
 	t         testing.TB
+	luck      *rand.Rand
 	configure func(*Config)
 	options   func() *pebble.Options
 	onLead    func(n *node, group uint16, l *Lead)
@@ -76,7 +78,7 @@ type quietPebble struct{ pebble.Logger }
 func (quietPebble) Infof(string, ...any) {}
 
 func newNetwork(t testing.TB) *network {
-	net := &network{t: t, cut: map[[2]*machine]bool{}, configure: func(*Config) {}}
+	net := &network{t: t, luck: testenv.Rand(t), cut: map[[2]*machine]bool{}, configure: func(*Config) {}}
 	net.options = func() *pebble.Options {
 		return &pebble.Options{FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 256 << 10, CacheSize: 1 << 20}
 	}
@@ -196,7 +198,7 @@ const (
 
 // disk returns what a crash would now leave of the machine's disk.
 func (m *machine) disk(unsynced int) *memdisk.Disk {
-	return m.fs.(*memdisk.Disk).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsynced, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+	return m.fs.(*memdisk.Disk).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsynced, RNG: m.net.luck})
 }
 
 // crash stops machines at the same moment. What their nodes do afterwards reaches nobody, and
@@ -261,7 +263,7 @@ func (n *node) reach(id uint64) *node {
 	defer net.mu.Unlock()
 	for _, m := range net.machines {
 		if to := m.up(); to != nil && to.ID() == id && !to.dead.Load() && !n.dead.Load() && !net.cut[[2]*machine{n.machine, m}] {
-			if net.loss == 0 || rand.Float64() >= net.loss {
+			if net.loss == 0 || net.luck.Float64() >= net.loss {
 				return to
 			}
 		}

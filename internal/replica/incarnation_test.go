@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/memdisk"
@@ -67,33 +70,38 @@ func TestACopyShutsOutItsOriginal(t *testing.T) {
 // A machine that is cloned with its memory is one run in two places. See journal/bugs/what-a-disk-cannot-know.md.
 func TestACloneWithMemoryIsShutOut(t *testing.T) {
 	t.Parallel()
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		net := newNetwork(t)
-		machines := net.add(3)
-		original, near, far := machines[0], machines[1], machines[2]
-		found(t, 1, machines...)
-		net.set(0, "a", []byte("old"))
-		near.shows(0, "a", "old")
-		far.shows(0, "a", "old")
-		clone := net.addOn(original.disk(killed), "/node")
-		n, err := clone.open()
-		require.NoError(t, err)
-		n.boot = original.up().boot
-		n.roster.current.Store(original.up().roster.current.Load())
-		net.isolate(original)
-		clone.node.Store(n)
-		n.Start()
-		clone.shows(0, "a", "old")
+	net := newNetwork(t)
+	machines := net.add(3)
+	original, near, far := machines[0], machines[1], machines[2]
+	found(t, 1, machines...)
+	net.set(0, "a", []byte("old"))
+	near.shows(0, "a", "old")
+	far.shows(0, "a", "old")
+	clone := net.addOn(original.disk(killed), "/node")
+	n, err := clone.open()
+	require.NoError(t, err)
+	n.boot = original.up().boot
+	n.roster.current.Store(original.up().roster.current.Load())
+	net.isolate(original)
+	clone.node.Store(n)
+	n.Start()
+	clone.shows(0, "a", "old")
 
-		net.heal()
-		for _, pair := range [][2]*machine{{original, far}, {clone, near}, {near, far}} {
-			net.sever(pair[0], pair[1])
-			net.sever(pair[1], pair[0])
+	net.heal()
+	for _, pair := range [][2]*machine{{original, far}, {clone, near}, {near, far}} {
+		net.sever(pair[0], pair[1])
+		net.sever(pair[1], pair[0])
+	}
+	var acknowledged [2]atomic.Bool
+	both := func() bool { return acknowledged[0].Load() && acknowledged[1].Load() }
+	for deadline := time.Now().Add(patience); !both() && time.Now().Before(deadline); time.Sleep(4 * testTick) {
+		for i, m := range []*machine{original, near, clone, far} {
+			if l := m.up().Lead(0); l != nil {
+				l.Propose(setting(0, "a", []byte{byte(i)}), func() { acknowledged[i/2].Store(true) })
+			}
 		}
-		net.set(0, "a", []byte("here"), original, near)
-		net.set(0, "a", []byte("there"), clone, far)
-		t.Fatal("both sides have acknowledged a write")
-	})
+	}
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, both(), "both sides have acknowledged a write") })
 }
 
 // A run whose clock was far ahead leaves a pin that neither an old disk nor today's clock reaches.

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -33,7 +32,7 @@ type resizing struct {
 
 func runResizing(t *testing.T, seed uint64) {
 	r := &resizing{trial: newTrial(t, seed), ids: map[*machine]uint64{}, gone: map[*machine]bool{}}
-	dawdle := func() { time.Sleep(rand.N(2 * testTick)) }
+	dawdle := func() { time.Sleep(time.Duration(r.luck.Int64N(int64(2 * testTick)))) }
 	r.unflushed(dawdle)
 	roomy := r.configure
 	r.configure = func(c *Config) { roomy(c); c.FS = beforeLogSync(c.FS, dawdle) }

@@ -1,39 +1,31 @@
 package testenv
 
 import (
-	"os"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 )
 
+// watched is a test whose failures are only noted.
+type watched struct {
+	testing.TB
+	failed bool
+}
+
+func (w *watched) Errorf(string, ...any) { w.failed = true }
+
 func TestOnlyAFailedCheckCountsAsAnOpenBug(t *testing.T) {
-	const inChild = "ATMIRROR_TEST_CHILD"
-	for name, c := range map[string]struct {
-		test func(*testing.T)
-		want ending
-	}{
-		"a (failed) check": {func(t *testing.T) { t.Error("the bug") }, failed},
-		"a pass":           {func(*testing.T) {}, passed},
-		"a skip":           {func(t *testing.T) { t.Skip() }, skipped},
-		"a panic":          {func(*testing.T) { panic("the bug") }, crashed},
-		"an exit":          {func(*testing.T) { os.Exit(1) }, crashed},
-		"a child's panic":  {func(t *testing.T) { t.Error("exit status 2\npanic: the bug") }, crashed},
-		"a hang":           {func(*testing.T) { time.Sleep(time.Hour) }, hung},
-	} {
-		t.Run(name, func(t *testing.T) {
-			if os.Getenv(inChild) != "" {
-				c.test(t)
-				return
-			}
-			t.Setenv(inChild, "1")
-			limit := Patience
-			if c.want == hung {
-				limit = 200 * time.Millisecond
-			}
-			end, out := runAlone(t, limit)
-			require.Equal(t, c.want, end, "%s", out)
-		})
+	fails := func(fixed bool) bool {
+		w := &watched{TB: t}
+		ExpectFailure(w, func(t assert.TestingT) { assert.True(t, fixed) })
+		return w.failed
 	}
+	t.Setenv(showOpenBugs, "")
+	assert.False(t, fails(false))
+	assert.True(t, fails(true))
+	assert.Panics(t, func() { ExpectFailure(t, func(assert.TestingT) { panic("the bug") }) })
+
+	t.Setenv(showOpenBugs, "1")
+	assert.True(t, fails(false))
+	assert.False(t, fails(true))
 }

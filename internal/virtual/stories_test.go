@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -35,10 +36,9 @@ func TestStories(t *testing.T) {
 }
 
 func TestATakedownHoldsWhileTheRelayAnswersNothing(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		out, err := play(t.Context(), os.Args[0], "TestMuteRelayChild", 0, t.TempDir())
-		require.NoError(t, err, "%s", out)
-	})
+	t.Parallel()
+	out, err := play(t.Context(), os.Args[0], "TestMuteRelayChild", 0, t.TempDir())
+	require.NoError(t, err, "%s", out)
 }
 
 func TestMuteRelayChild(t *testing.T) {
@@ -46,7 +46,12 @@ func TestMuteRelayChild(t *testing.T) {
 		m := newMirror(ctx, t)
 		defer m.close()
 		m.relays[0].says[m.people[0]], m.relays[0].fails = "takendown", map[string]int{"listRepos": 500, "getRepoStatus": 500}
-		m.load()
+		m.start()
+		for _, p := range m.people[1:] {
+			m.promised(func() error { return m.differs(p) })
+		}
+		time.Sleep(10 * time.Minute)
+		testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, m.differs(m.people[0])) })
 	})
 }
 

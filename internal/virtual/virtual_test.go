@@ -33,13 +33,14 @@ var (
 	childDir = flag.String("child", "", "play the first seed in this process, with its files in this directory")
 )
 
+// defaultSeeds is fewer on a small machine, and on no machine more than in CI, which has 32 cores.
 func defaultSeeds() int {
-	cores := runtime.GOMAXPROCS(0)
+	cores := min(32, runtime.GOMAXPROCS(0))
 	info, _ := debug.ReadBuildInfo()
 	if testing.Short() || slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		return (cores + 3) / 4
 	}
-	return min(100, (25*cores+7)/8)
+	return (25*cores + 7) / 8
 }
 
 // play gives a seed a process to itself. So a panic or a deadlock fails that seed alone, and no

@@ -54,16 +54,16 @@ func TestAShortSlidingWindowIsKeptTo(t *testing.T) {
 }
 
 func TestRequestsOfAFrozenNodeAreNotRefused(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		l := &limiter{limit: 10, window: time.Second}
-		w := newWorld(1, 40*ms, map[Route]*limiter{Repo: l})
-		w.run(10 * time.Second)
-		w.host.Take(w.now, Repo) // Its holder freezes.
-		w.run(time.Minute)
-		for l.used < l.limit || w.now >= l.end {
-			w.run(ms)
-		}
-		outcome, _ := l.serve(w.now)
+	l := &limiter{limit: 10, window: time.Second}
+	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: l})
+	w.run(10 * time.Second)
+	w.host.Take(w.now, Repo) // Its holder freezes.
+	w.run(time.Minute)
+	for l.used < l.limit || w.now >= l.end {
+		w.run(ms)
+	}
+	outcome, _ := l.serve(w.now)
+	testenv.ExpectFailure(t, func(t assert.TestingT) {
 		assert.Equal(t, Succeeded, outcome)
 	})
 }

@@ -98,8 +98,8 @@ func TestFiftyAddressesOfOneServerShareItsLimit(t *testing.T) {
 
 // Before their first replies they look like fifty servers.
 func TestFiftyAddressesOfOneServerAreNotRefusedAtFirst(t *testing.T) {
-	testenv.ExpectFailure(t, func(t *testing.T) {
-		_, refused := crowd(fiftyNames())
+	_, refused := crowd(fiftyNames())
+	testenv.ExpectFailure(t, func(t assert.TestingT) {
 		assert.LessOrEqual(t, refused, 5)
 	})
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // rows is one shard's wanted rows. It runs on synctest's clock.
@@ -106,13 +107,18 @@ func fetch(ctx context.Context, j *Job, backlog, permit, host, work time.Duratio
 
 const ms = time.Millisecond
 
+func upTo(rng *rand.Rand, most time.Duration) time.Duration {
+	return time.Duration(rng.Int64N(int64(most)))
+}
+
 func TestEveryRowIsWorkedOnWheneverItAppears(t *testing.T) {
+	delays := testenv.Rand(t)
 	var running sync.Map
 	withRows(t, func(ctx context.Context, j *Job) bool {
 		_, twice := running.LoadOrStore(repoAtHost{j.Host, j.DID}, true)
 		assert.False(t, twice)
 		defer running.Delete(repoAtHost{j.Host, j.DID})
-		return fetch(ctx, j, rand.N(time.Minute), rand.N(80*ms), rand.N(80*ms), rand.N(20*ms))
+		return fetch(ctx, j, upTo(delays, time.Minute), upTo(delays, 80*ms), upTo(delays, 80*ms), upTo(delays, 20*ms))
 	}, func(t *testing.T, r *rows) {
 		rng := rand.New(rand.NewPCG(1, 1))
 		for range 3000 {
@@ -245,11 +251,12 @@ func TestFewJobsStartWhileBackfillYields(t *testing.T) {
 }
 
 func TestABusyNodePrefersTheLongestWayToGo(t *testing.T) {
+	delays := testenv.Rand(t)
 	withRows(t, func(ctx context.Context, j *Job) bool {
 		if j.Host == "long" {
 			return fetch(ctx, j, time.Hour, ms, ms, time.Second)
 		}
-		return fetch(ctx, j, time.Minute, ms, ms, time.Second+rand.N(time.Second))
+		return fetch(ctx, j, time.Minute, ms, ms, time.Second+upTo(delays, time.Second))
 	}, func(t *testing.T, r *rows) {
 		r.want("long", priority.Backfill, 0, 10_000)
 		for i := range 100 {
