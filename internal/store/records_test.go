@@ -78,8 +78,8 @@ func TestACopyStaysWholeWhileFoldsChangeItsPacksVersion(t *testing.T) {
 		d.Apply(d.Edit(m, 3000, map[string]bool{}))
 		require.Equal(t, []int{version.Oldest}, fold("", version.Oldest))
 		d.Apply(d.Edit(m, 3000, map[string]bool{}))
-		require.Equal(t, slices.Compact([]int{version.Oldest, version.Newest}), fold("app.test.c/", version.Newest))
-		require.Equal(t, []int{version.Newest}, fold("", version.Newest))
+		require.Equal(t, slices.Compact([]int{version.Oldest, version.PacksInColumns}), fold("app.test.c/", version.Newest))
+		require.Equal(t, []int{version.PacksInColumns}, fold("", version.Newest))
 	})
 }
 

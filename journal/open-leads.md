@@ -1,0 +1,30 @@
+# Open leads
+
+Only restore-2, K137 and the seeds of K184 are fixed. Every other known bug is open, and most have no expected-failure test.
+
+## Fixes that are written, but not applied
+
+Apply each with `git am -3`, renew the pins, and delete the patch. None has had the full CI, a second reader or a tester.
+
+| In `unlanded/` | For | Still to do |
+|---|---|---|
+| `voters.patch` | K110, quorum-2 | It changes the plan of `TestZoneSeeds` for five copies, which somebody else must check. With two of five out, a restart now waits. |
+| `recovery.patch` | quorum-1, 5, 7 and 9 | Changelog. A fork from a copy does not read that copy through first. |
+| `reads.patch` | reads-1, 2 and 3 | Rerun the cases. Changelog. |
+
+Not begun: restore-1, quorum-4, streams-1, 2 and 7, K112.
+
+## New finds
+
+`finds/` has the reports of independent, model-run tests, and their scripts in `cases.tar.gz`. The worst are operator-1 (a restart erases accounts that were let back in),
+t-record-1 and 2 (bans are forgotten), t-record-8 (a wrong clock destroys the change log), t-clients-1 and operator-2.
+
+## Leads
+
+- Fixtures of versions 4 and 5 are missing. Write them in a checkout of 45b8896, with `-write-format`, and `machine.Machine.Versions` for version 4.
+- The changelog's tests now run seeds 1 to 12. Whether those catch the review's planted faults is unchecked. No fresh seeds were run, and some tests still take bytes from `crypto/rand`.
+- The sweep can still harm an older backup that is missing from both listings at once, if it builds on expired ones. A manifest that names its predecessors would close that. Listings that are over 30 s late stop all expiry.
+- The tests of the sweep and the webhook were not run against the old code. `TestRequestsOfAFrozenNodeAreNotRefused` still only calls its mock.
+- K160's variant looks to the node just like history-4, which must serve: the same disk, flags and messages. (Argued, not modelled.)
+- K120: if A and C may go on without B, then A on an old disk with B cut off looks like a plain restart, and forks. (Argued, not modelled.)
+- sinks-1: in the feed's `noteErasures`, reset the count when a tail has another `LastLoss`. Skipped wipes: let a recovery raise the count of erasures. Both are untried.
