@@ -28,3 +28,5 @@ t-record-1 and 2 (bans are forgotten), t-record-8 (a wrong clock destroys the ch
 - K160's variant looks to the node just like history-4, which must serve: the same disk, flags and messages. (Argued, not modelled.)
 - K120: if A and C may go on without B, then A on an old disk with B cut off looks like a plain restart, and forks. (Argued, not modelled.)
 - sinks-1: in the feed's `noteErasures`, reset the count when a tail has another `LastLoss`. Skipped wipes: let a recovery raise the count of erasures. Both are untried.
+- `reads.patch`: its four cases passed, but it is unlinted, and no test of `engine` or `virtual` ran. `TestAHistoryOfLongLabelsIsKept` passes without the fix; try subjects of 8,192 bytes. Hidden hosts still go in one unbounded entry. Can a real host be named like `store.SeedHost`?
+- `recovery.patch`: its cases passed. The fork's test had its fork point changed, which needs a second reader. The process that ended in quorum-1 was probably a Raft panic, which the patch fixes.
