@@ -11,8 +11,9 @@ Apply each with `git am -3`, renew the pins, and delete the patch. None has had 
 | `voters.patch` | K110, quorum-2 | It changes the plan of `TestZoneSeeds` for five copies, which somebody else must check. With two of five out, a restart now waits. |
 | `recovery.patch` | quorum-1, 5, 7 and 9 | Changelog. A fork from a copy does not read that copy through first. |
 | `reads.patch` | reads-1, 2 and 3 | Rerun the cases. Changelog. |
+| `orders.patch` | restore-1, quorum-4 | Its cases passed. One of its tests fails in its set-up, and the other passes without the fix. It widens K129, and changes `TestALiftHoldsOrIsRefused`. |
 
-Not begun: restore-1, quorum-4, streams-1, 2 and 7, K112.
+Not begun: streams-1, 2 and 7, K112.
 
 ## New finds
 
