@@ -13,7 +13,8 @@ Apply each with `git am -3`, renew the pins, and delete the patch. None has had 
 | `reads.patch` | reads-1, 2 and 3 | Rerun the cases. Changelog. |
 | `orders.patch` | restore-1, quorum-4 | Its cases passed. One of its tests fails in its set-up, and the other passes without the fix. It widens K129, and changes `TestALiftHoldsOrIsRefused`. |
 
-Not begun: streams-1, 2 and 7, K112.
+`accounts.patch` (use `git apply`) is a draft for reads-4, K112 and streams-1, 2 and 7. It fixes the last three only in part, and breaks `TestAHostsDeletionWaitsWhileTheAccountMayHaveMoved`.
+streams-2 needs stored evidence that the present host has had the account.
 
 ## New finds
 
@@ -31,3 +32,8 @@ t-record-1 and 2 (bans are forgotten), t-record-8 (a wrong clock destroys the ch
 - sinks-1: in the feed's `noteErasures`, reset the count when a tail has another `LastLoss`. Skipped wipes: let a recovery raise the count of erasures. Both are untried.
 - `reads.patch`: its four cases passed, but it is unlinted, and no test of `engine` or `virtual` ran. `TestAHistoryOfLongLabelsIsKept` passes without the fix; try subjects of 8,192 bytes. Hidden hosts still go in one unbounded entry. Can a real host be named like `store.SeedHost`?
 - `recovery.patch`: its cases passed. The fork's test had its fork point changed, which needs a second reader. The process that ended in quorum-1 was probably a Raft panic, which the patch fixes.
+- `voters.patch` also eases `TestVotesLeaveANodeThatIsAwayAndReturnWithIt`, which needs a second reader. It is not checked in the Raft model, and the earlier cases on disks were not rerun.
+- The sweep, by reading: a damaged manifest keeps erased data past its date; an empty listing may make `begin` resume a finished backup; a manifest that is both unlisted and not found loses its parts.
+- Tap's password, by reading: a node with no webhook does not check that it differs from the others.
+- `TestAThiefsCommitIsUndoneBeforeTheOwnersNext` now expects only `Served` to fail, and `ExpectFailure` has no time limit of its own.
+- No upgrade from 45b8896 has been run since version 6 was added.
