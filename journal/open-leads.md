@@ -37,3 +37,14 @@ t-record-1 and 2 (bans are forgotten), t-record-8 (a wrong clock destroys the ch
 - Tap's password, by reading: a node with no webhook does not check that it differs from the others.
 - `TestAThiefsCommitIsUndoneBeforeTheOwnersNext` now expects only `Served` to fail, and `ExpectFailure` has no time limit of its own.
 - No upgrade from 45b8896 has been run since version 6 was added.
+- **Trace first:** `engine.TestAMemberHealsWhicheverFileIsDamaged` failed in one of two full CI runs of the same product code:
+
+      --- FAIL: TestAMemberHealsWhicheverFileIsDamaged (0.00s)
+          --- FAIL: TestAMemberHealsWhicheverFileIsDamaged/the_manifest (0.94s)
+              damage_test.go:53: 
+                  	Error Trace:	internal/engine/harness_test.go:92
+                  	            				internal/engine/damage_test.go:53
+                  	            				internal/engine/damage_test.go:41
+                  	            				internal/engine/startover_test.go:92
+                  	Error:      	Received unexpected error:
+                  	            	cluster 7y3rpiqrio4chz3p has a member at this address, as 127.0.0.1:29415 says, but /tmp/TestAMemberHealsWhicheverFileIsDamagedthe_manifest837839600/001 holds a separate cluster of one (j2e45vkw
