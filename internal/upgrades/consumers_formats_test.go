@@ -60,6 +60,14 @@ func TestConsumersOfFormat3GoOnFromTheirCursors(t *testing.T) {
 	consumersGoOn(t.Context(), t, copyNode(t, "testdata/consumers-3"), "testdata/consumers-3")
 }
 
+// The fourth release wrote these at each of its two cluster versions.
+func TestConsumersOfFormats4And5GoOnFromTheirCursors(t *testing.T) {
+	t.Parallel()
+	for _, fixture := range []string{"testdata/consumers-4", "testdata/consumers-5"} {
+		consumersGoOn(t.Context(), t, copyNode(t, fixture), fixture)
+	}
+}
+
 // consumersFixture is the mirror's repos, and what each consumer has saved.
 type consumersFixture struct {
 	Repos     map[string]heldRepo

@@ -1,6 +1,7 @@
 package upgrades_test
 
 import (
+	"archive/zip"
 	"bytes"
 	"context"
 	"crypto/sha256"
@@ -9,6 +10,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -21,12 +23,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/internal/backup"
+	"github.com/larkfeed/atmirror/internal/bucket/membucket"
+	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/server"
 	"github.com/larkfeed/atmirror/internal/testenv"
@@ -88,7 +93,7 @@ func TestRestoresAReleasedBackup(t *testing.T) {
 // Each release made its chain of the node in testdata/formats: first before the traffic, and last at the end.
 func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 	t.Parallel()
-	for _, format := range []string{"2", "3"} {
+	for _, format := range []string{"2", "3", "4", "5"} {
 		t.Run(format, func(t *testing.T) {
 			t.Parallel()
 			chain, err := backup.OpenChain("testdata/backup-" + format + "/changes.backup")
@@ -101,6 +106,31 @@ func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 			engine := startOffline(t.Context(), t, withLarkfeedVersion(dir, want.Larkfeed))
 			want.requireReplies(t, engine)
 			requireResumed(t, engine, want.Feed)
+		})
+	}
+}
+
+// The fourth release wrote the same chain to a bucket, whose objects are in the zip file.
+func TestRestoresAReleasedBucket(t *testing.T) {
+	t.Parallel()
+	for _, format := range []string{"4", "5"} {
+		t.Run(format, func(t *testing.T) {
+			t.Parallel()
+			objects, err := zip.OpenReader("testdata/backup-" + format + "/bucket.zip")
+			require.NoError(t, err)
+			defer objects.Close()
+			store := new(membucket.Bucket)
+			for _, object := range objects.File {
+				data, err := fs.ReadFile(objects, object.Name)
+				require.NoError(t, errors.Join(err, store.Put(t.Context(), object.Name, bytes.NewReader(data))))
+			}
+			dir, want := t.TempDir(), contentsOf(t, "testdata/formats/"+format)
+			require.NoError(t, engine.Restore(t.Context(), engine.Config{
+				Dir: dir, FS: vfs.Default, CacheBytes: 1 << 20, RestoreFrom: "s3://backups/mirror", Backups: backup.Schedule{Open: store.Open}, Logger: slog.New(slog.DiscardHandler),
+			}))
+			restored := startOffline(t.Context(), t, withLarkfeedVersion(dir, want.Larkfeed))
+			want.requireReplies(t, restored)
+			requireResumed(t, restored, want.Feed)
 		})
 	}
 }
