@@ -78,7 +78,7 @@ func (c *exportCmd) Run(ctx context.Context, out io.Writer) (err error) {
 	case c.Workers < 0 || c.Workers > maxExportWorkers:
 		err = usageError{fmt.Errorf("--workers must be from 1 to %d", maxExportWorkers)}
 	case bucket.IsAddress(c.Dir):
-		to, err = bucketTarget(ctx, c.Dir)
+		to, err = bucketTarget(ctx, bucket.Open, c.Dir, suffix)
 	default:
 		to, err = dirTarget(filepath.Clean(c.Dir), suffix)
 	}

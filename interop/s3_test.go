@@ -98,3 +98,33 @@ func TestBackupsAndExportsInSeaweedFS(t *testing.T) {
 	s.awaitReply(s.nodes[1], "/v1/status", `"BackupFailing"`)
 	s.awaitReply(s.nodes[1], "/v1/status", `"BackupOld"`)
 }
+
+func TestAnErasedAccountLeavesABucketWithVersions(t *testing.T) {
+	t.Parallel()
+	const folder = "s3://" + testenv.S3Bucket + "/a mirror"
+	store := testenv.StartMinIO(t)
+	s := startSimulatedWith(t, sim.Config{Seed: 9, Repos: sim.ReposConfig{Count: 10, MaxRecords: 100, Active: 2}}, 1, store.Env,
+		"--shards", "2", "--backup-to", folder, "--backup-every", "2s", "--backup-keep", "4s")
+	run := func(args ...string) {
+		cmd := exec.CommandContext(t.Context(), s.bin, args...)
+		cmd.Env = append(append(cmd.Environ(), store.Env...), "ATMIRROR_PASSWORD="+simPassword, "ATMIRROR_NODE="+s.nodes[0].URL)
+		out, err := cmd.CombinedOutput()
+		require.NoError(t, err, "%s", out)
+	}
+	kept := func() (keys []string) {
+		listing, err := store.Client.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: new(testenv.S3Bucket), Prefix: new("a mirror/shards/")})
+		require.NoError(t, err)
+		for _, v := range listing.Versions {
+			keys = append(keys, *v.Key)
+		}
+		return keys
+	}
+	s.awaitLoad()
+	run("backup", folder)
+	oldest, erased := kept()[0], s.net.Repo(1).DID()
+	run("erase", "--hurry", erased)
+	s.awaitReply(s.nodes[0], "/v1/repos/"+erased+"/erasure", `"backups":{"gone":true`)
+	require.NotContains(t, kept(), oldest)
+	require.NoError(t, s.nodes[0].Kill())
+	run("restore", "--check", folder)
+}

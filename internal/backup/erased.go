@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -78,6 +79,8 @@ func (s *Source) heldUntil(ctx context.Context, shard int, req remainsRequest) (
 	})
 	if err != nil {
 		return until, err
+	} else if last > slices.Max(append(ids, "")) { // It is unfinished, and may begin a chain.
+		lastBegins = last.Time().Add(s.schedule.wholeEvery())
 	}
 	return time.Now().Add(max(0, time.Until(lastBegins.Add(s.schedule.Keep))) + s.schedule.Every).UTC().Truncate(time.Second), nil
 }

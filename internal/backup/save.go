@@ -19,8 +19,6 @@ import (
 const (
 	// resumeWithin is how old a scheduled backup may be when it is taken up again.
 	resumeWithin = 24 * time.Hour
-	// abandonedAfter is when the parts of a backup that never finished are deleted, even if no later one has.
-	abandonedAfter = 2 * resumeWithin
 	// mostParts bounds a chain, all of which is read at once.
 	mostParts = 200
 )
@@ -108,6 +106,8 @@ func (s *Source) save(ctx context.Context, _ int, req saveRequest) (saved Saved,
 			return saved, err
 		} else if err := lead.Confirm(ctx); err != nil {
 			return saved, err
+		} else if err := s.claim(ctx, a); err != nil { // A successor would have swept the parts.
+			return saved, err
 		} else if err := a.Finish(ctx, m); err != nil {
 			return saved, err
 		}
@@ -118,7 +118,7 @@ func (s *Source) save(ctx context.Context, _ int, req saveRequest) (saved Saved,
 	if a.Address == s.schedule.To {
 		expired = time.Now().Add(-s.schedule.Keep)
 	}
-	if err = a.Sweep(ctx, m.ID, expired, m.ID); !expired.IsZero() {
+	if err = errors.Join(a.Conclude(ctx, m.ID), a.Sweep(ctx, m.ID, expired, m.ID)); !expired.IsZero() {
 		s.note(func(st *Status) { st.SweepError = textOf(err) })
 	}
 	if err != nil {
@@ -134,7 +134,7 @@ func (s *Source) begin(ctx context.Context, a *archive.Archive, newest archive.I
 	if err != nil || b.Cluster == s.cluster.ID() && b.ID > newest && b.Order == order && (order != "" || now.Sub(b.Began).Abs() < resumeWithin) {
 		return b, err
 	} else if b.ID > newest {
-		if err := a.Sweep(ctx, newest, time.Time{}, archive.IDAt(now.Add(-abandonedAfter))); err != nil {
+		if err := a.Sweep(ctx, newest, time.Time{}, archive.IDAt(now.Add(-archive.AbandonedAfter))); err != nil {
 			s.log.Warn("an abandoned backup could not be deleted", "err", err)
 		}
 	}

@@ -148,12 +148,21 @@ func (s *Source) backUpIfDue(ctx context.Context) (time.Duration, error) {
 	} else if newest.Cluster == s.cluster.ID() && newest.Loss == nil {
 		s.note(func(st *Status) { st.Newest, st.began = newest.ID, newest.Began })
 		if left := s.schedule.Every - time.Since(newest.Began).Abs(); left > 0 { // A clock that was ahead must not put backups off.
-			return min(left, lookEvery), nil
+			return min(left, lookEvery), s.conclude(ctx, a, newest.ID)
 		}
 	}
 	s.note(func(st *Status) { st.Running = true })
 	_, err = s.save(ctx, 0, saveRequest{To: a.Address})
 	return 0, err
+}
+
+// conclude is for a backup whose leader stopped just after the manifest.
+func (s *Source) conclude(ctx context.Context, a *archive.Archive, id archive.ID) error {
+	if !s.oneBackup.TryAcquire(1) { // The next has begun.
+		return nil
+	}
+	defer s.oneBackup.Release(1)
+	return a.Conclude(ctx, id)
 }
 
 // newestOf returns a manifest without shards if there is none that can be read.

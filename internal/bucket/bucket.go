@@ -5,26 +5,40 @@ package bucket
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
 )
 
 const scheme = "s3://"
 
 // Bucket is the objects under one address. Keys are relative to it. No call waits for ever.
+//
+// All that a store must do is give an object back by its key, once it has confirmed it.
+// A listing may be late, a call that has failed may still take effect, and no write is conditional.
 type Bucket interface {
 	// Put stores all of body or nothing.
 	Put(ctx context.Context, key string, body io.ReadSeeker) error
 	// Get reads from an offset on. A missing object gives [fs.ErrNotExist].
 	Get(ctx context.Context, key string, offset int64) (io.ReadCloser, error)
-	// List yields the objects whose keys have a prefix, in order.
+	// List yields the objects whose keys have a prefix, in any order.
 	List(ctx context.Context, prefix string) iter.Seq2[Object, error]
 	// Delete passes over missing objects.
 	Delete(ctx context.Context, keys ...string) error
+	// OldVersions yields what the store still keeps of deleted and replaced objects with a prefix.
+	OldVersions(ctx context.Context, prefix string) iter.Seq2[Version, error]
+	// Destroy deletes such versions for good.
+	Destroy(ctx context.Context, versions ...Version) error
 }
+
+// Version is an object's former content, or the mark of its deletion.
+type Version struct{ Key, ID string }
 
 // Object is an entry of a listing.
 type Object struct {
@@ -49,7 +63,7 @@ func Clean(address string) (string, error) {
 	return address, nil
 }
 
-// Keys collects a listing.
+// Keys collects a listing, and sorts it.
 func Keys(ctx context.Context, b Bucket, prefix string) (keys []string, _ error) {
 	for object, err := range b.List(ctx, prefix) {
 		if err != nil {
@@ -57,5 +71,20 @@ func Keys(ctx context.Context, b Bucket, prefix string) (keys []string, _ error)
 		}
 		keys = append(keys, object.Key)
 	}
-	return keys, nil
+	slices.Sort(keys)
+	return slices.Compact(keys), nil
+}
+
+// listedWithin is how long a store may take to list an object that it has confirmed.
+const listedWithin = 30 * time.Second
+
+// KeysWith is [Keys], from a listing that is new enough to have a key.
+func KeysWith(ctx context.Context, b Bucket, prefix, key string) ([]string, error) {
+	return backoff.Retry(ctx, func() ([]string, error) {
+		keys, err := Keys(ctx, b, prefix)
+		if err == nil && !slices.Contains(keys, key) {
+			return nil, fmt.Errorf("the store does not list %s", key)
+		}
+		return keys, backoff.Permanent(err)
+	}, backoff.WithMaxElapsedTime(listedWithin))
 }

@@ -8,8 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"iter"
-	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -25,7 +25,6 @@ const (
 	patience = 30 * time.Second
 	// slowestUpload, in bytes a second, gives a Put more time by its size.
 	slowestUpload = 256 << 10
-	maxDeleted    = 1000 // in one request
 )
 
 var errSilent = errors.New("the store has fallen silent")
@@ -33,6 +32,7 @@ var errSilent = errors.New("the store has fallen silent")
 type s3Bucket struct {
 	client       *s3.Client
 	name, prefix string
+	hasVersions  atomic.Bool // as a reply has shown
 }
 
 // Open makes no request.
@@ -45,9 +45,7 @@ func Open(ctx context.Context, address string) (Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &s3Bucket{client: s3.NewFromConfig(cfg, func(o *s3.Options) {
-		o.UsePathStyle = o.BaseEndpoint != nil // Few stores but Amazon's have a host name for each bucket.
-	})}
+	b := &s3Bucket{client: s3.NewFromConfig(cfg, forAnyStore)}
 	b.name, b.prefix, _ = strings.Cut(address[len(scheme):]+"/", "/")
 	return b, nil
 }
@@ -62,9 +60,12 @@ func (b *s3Bucket) Put(ctx context.Context, key string, body io.ReadSeeker) erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(size/slowestUpload)*time.Second)
 	defer cancel()
-	// The store checks the body by the SDK's CRC. To sign it too would take a second pass of SHA-256.
-	_, err = b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: new(b.prefix + key), Body: body},
-		s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	// The store checks the body by a checksum. To sign it too would take a second pass of SHA-256.
+	out, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: new(b.prefix + key), Body: body},
+		s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware), withMD5)
+	if err == nil {
+		b.noteVersion(out.VersionId)
+	}
 	return err
 }
 
@@ -77,7 +78,10 @@ func (b *s3Bucket) Get(ctx context.Context, key string, offset int64) (io.ReadCl
 		in.Range = new(fmt.Sprintf("bytes=%d-", offset))
 	}
 	out, err := b.client.GetObject(ctx, in)
-	if err == nil {
+	if err == nil && offset > 0 && out.ContentRange == nil {
+		err = errors.Join(errors.New("the store has ignored the range that was asked for"), out.Body.Close())
+	} else if err == nil {
+		b.noteVersion(out.VersionId)
 		return &download{out.Body, silence, cancel}, nil
 	}
 	defer cancel(nil)
@@ -113,6 +117,9 @@ func (b *s3Bucket) List(ctx context.Context, prefix string) iter.Seq2[Object, er
 			if cancel(); err != nil {
 				yield(Object{}, err)
 				return
+			} else if page.IsTruncated == nil || *page.IsTruncated && !pages.HasMorePages() {
+				yield(Object{}, errors.New("the store's listing is cut short"))
+				return
 			}
 			for _, o := range page.Contents {
 				key := strings.TrimPrefix(aws.ToString(o.Key), b.prefix)
@@ -122,21 +129,4 @@ func (b *s3Bucket) List(ctx context.Context, prefix string) iter.Seq2[Object, er
 			}
 		}
 	}
-}
-
-func (b *s3Bucket) Delete(ctx context.Context, keys ...string) error {
-	for chunk := range slices.Chunk(keys, maxDeleted) {
-		request := &types.Delete{Quiet: new(true)}
-		for _, key := range chunk {
-			request.Objects = append(request.Objects, types.ObjectIdentifier{Key: new(b.prefix + key)})
-		}
-		ctx, cancel := context.WithTimeout(ctx, 4*patience)
-		out, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &b.name, Delete: request})
-		if cancel(); err != nil {
-			return err
-		} else if len(out.Errors) > 0 {
-			return fmt.Errorf("deleting %s: %s", aws.ToString(out.Errors[0].Key), aws.ToString(out.Errors[0].Message))
-		}
-	}
-	return nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -23,15 +24,14 @@ const (
 	s3Identities    = `{"identities": [{"name": "tester", "actions": ["Admin"], "credentials": [{"accessKey": "` + s3Key + `", "secretKey": "` + s3Secret + `"}]}]}`
 )
 
-// S3 is SeaweedFS on loopback.
+// S3 is a store on loopback.
 type S3 struct {
 	*Process
 	Client *s3.Client
-	// Env points a program at it, and keeps the AWS SDK from looking anywhere else.
-	Env []string
+	Env    []string // from [S3Env]
 }
 
-// StartS3 returns once the bucket takes writes.
+// StartS3 starts SeaweedFS, and returns once the bucket takes writes.
 func StartS3(t testing.TB) *S3 {
 	t.Helper()
 	bin, dir, port := findProgram(t, "seaweedfs", "weed"), t.TempDir(), FreePorts(t, 8)
@@ -42,11 +42,34 @@ func StartS3(t testing.TB) *S3 {
 		cmd.Args = append(cmd.Args, fmt.Sprintf("-%s.port=%d", server, port+2*i), fmt.Sprintf("-%s.port.grpc=%d", server, port+2*i+1))
 	}
 	cmd.Dir, cmd.Env = dir, []string{"HOME=" + dir, "TMPDIR=" + dir, "AWS_EC2_METADATA_DISABLED=true"}
-	endpoint := fmt.Sprint("http://127.0.0.1:", port)
-	s := &S3{Process: Start(t, cmd), Env: []string{
+	return serveS3(t, cmd, port)
+}
+
+// StartMinIO is StartS3 for MinIO, with a bucket that keeps versions.
+func StartMinIO(t testing.TB) *S3 {
+	t.Helper()
+	bin, dir, port := findProgram(t, "minio", "minio"), t.TempDir(), FreePorts(t, 1)
+	cmd := exec.Command(bin, "server", "--quiet", "--address", fmt.Sprint("127.0.0.1:", port), filepath.Join(dir, "data"))
+	cmd.Env = []string{"HOME=" + dir, "MINIO_ROOT_USER=" + s3Key, "MINIO_ROOT_PASSWORD=" + s3Secret, "MINIO_UPDATE=off", "MINIO_BROWSER=off", "AWS_EC2_METADATA_DISABLED=true"}
+	s := serveS3(t, cmd, port)
+	_, err := s.Client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: new(S3Bucket), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	require.NoError(t, err)
+	return s
+}
+
+// S3Env points a program at a store, and keeps the AWS SDK from looking anywhere else.
+func S3Env(endpoint string) []string {
+	return []string{
 		"AWS_ENDPOINT_URL=" + endpoint, "AWS_ENDPOINT_URL_S3=" + endpoint, "AWS_ACCESS_KEY_ID=" + s3Key, "AWS_SECRET_ACCESS_KEY=" + s3Secret,
 		"AWS_EC2_METADATA_DISABLED=true", "AWS_SESSION_TOKEN=", "AWS_PROFILE=", "AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
-	}}
+	}
+}
+
+func serveS3(t testing.TB, cmd *exec.Cmd, port int) *S3 {
+	endpoint := fmt.Sprint("http://127.0.0.1:", port)
+	s := &S3{Process: Start(t, cmd), Env: S3Env(endpoint)}
 	t.Cleanup(func() { _ = s.Stop(syscall.SIGKILL) }) // It would take its time.
 	s.Client = s3.New(s3.Options{
 		BaseEndpoint: &endpoint, Region: "us-east-1", UsePathStyle: true, RetryMaxAttempts: 1,

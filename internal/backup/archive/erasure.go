@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/atmirror/internal/bucket"
 )
 
 // describedAtOnce is how many parts' descriptions are read together.
@@ -25,21 +27,25 @@ func (p *Part) ID() ID { return idOfDir(p.Dir) }
 // LastHolding returns the last backup that wrote an object of a shard which may hold the account of an erasure, or "".
 // hasMark reports whether the shard has a part's mark. Of any other part, such as an old disk has missed, nothing is known.
 func (a *Archive) LastHolding(ctx context.Context, shard int, e Erasure, hasMark func(string) (bool, error)) (ID, error) {
-	var dirs []string
-	for object, err := range a.List(ctx, shardDir(shard)) {
-		if err != nil {
-			return "", err
-		} else if dir := path.Dir(object.Key); len(dirs) == 0 || dir != dirs[len(dirs)-1] {
-			dirs = append(dirs, dir)
-		}
+	begun, err := a.Begun(ctx)
+	if err != nil {
+		return "", err
 	}
+	dirs, err := bucket.Keys(ctx, a, shardDir(shard))
+	if err != nil {
+		return "", err
+	}
+	for i, key := range dirs {
+		dirs[i] = path.Dir(key)
+	}
+	dirs = slices.Compact(dirs)
 	done, clean := make([]bool, len(dirs)), make([]bool, len(dirs))
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(describedAtOnce)
 	for i, dir := range dirs {
 		reads.Go(func() (err error) {
 			var chain Chain
-			if err = a.getJSON(ctx, dir+doneName, &chain); errors.Is(err, fs.ErrNotExist) {
+			if err = a.getJSON(reading, dir+doneName, &chain); errors.Is(err, fs.ErrNotExist) {
 				return nil
 			} else if done[i] = true; err != nil || len(chain) == 0 {
 				return err
@@ -52,12 +58,29 @@ func (a *Archive) LastHolding(ctx context.Context, shard int, e Erasure, hasMark
 	if err := reads.Wait(); err != nil {
 		return "", err
 	}
-	// An unfinished part knows no fewer erasures than those of earlier backups.
+	var last ID
+	// A part without a description knows no fewer erasures than those of earlier backups.
 	firstClean := slices.Index(clean, true)
-	for i, dir := range slices.Backward(dirs) {
-		if !clean[i] && (done[i] || firstClean < 0 || idOfDir(dir) <= idOfDir(dirs[firstClean])) {
-			return idOfDir(dir), nil
+	undescribed := func(id ID) {
+		if firstClean < 0 || id <= idOfDir(dirs[firstClean]) {
+			last = max(last, id)
 		}
 	}
-	return "", nil
+	for i, dir := range dirs {
+		if !done[i] {
+			undescribed(idOfDir(dir))
+		} else if !clean[i] {
+			last = max(last, idOfDir(dir))
+		}
+	}
+	if begun.Cluster != "" && firstClean < 0 { // Its first piece may be on the way.
+		undescribed(begun.ID)
+	}
+	for v, err := range a.OldVersions(ctx, shardDir(shard)) {
+		if err != nil {
+			return "", err
+		}
+		undescribed(idOfDir(path.Dir(v.Key)))
+	}
+	return last, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -29,10 +30,13 @@ type ID string
 func IDAt(t time.Time) ID { return ID(t.UTC().Format(idLayout)) }
 
 // Next returns a higher one.
-func (id ID) Next() ID { return IDAt(id.time().Add(time.Millisecond)) }
+func (id ID) Next() ID { return IDAt(id.Time().Add(time.Millisecond)) }
 
-// time is zero if it is no ID.
-func (id ID) time() time.Time {
+// Scattered returns one of the next thousand, so that writers who choose together hardly ever choose the same.
+func (id ID) Scattered() ID { return IDAt(id.Time().Add(rand.N(time.Second))) }
+
+// Time is zero if it is no ID.
+func (id ID) Time() time.Time {
 	t, _ := time.Parse(idLayout, string(id))
 	return t
 }
@@ -42,7 +46,7 @@ func (id ID) key() string { return backupsDir + string(id) + jsonSuffix }
 // Begun is a backup that may not be finished.
 type Begun struct {
 	ID      ID        `json:"id"`
-	Cluster string    `json:"cluster"`
+	Cluster string    `json:"cluster"` // empty in the note of one that is concluded
 	Began   time.Time `json:"began"`
 	// Order tells the repeats of one command's request from other requests. A scheduled backup has none.
 	Order string `json:"order,omitempty"`
@@ -78,9 +82,28 @@ func (a *Archive) Finish(ctx context.Context, m *Manifest) error {
 	return a.putJSON(ctx, m.ID.key(), m)
 }
 
+// Conclude notes that a backup has finished, so that nobody goes on with it if its manifest is deleted.
+func (a *Archive) Conclude(ctx context.Context, id ID) error {
+	if b, err := a.Begun(ctx); err != nil || b.ID != id || b.Cluster == "" {
+		return err
+	}
+	return a.Begin(ctx, Begun{ID: id})
+}
+
 // IDs lists the finished backups, oldest first.
-func (a *Archive) IDs(ctx context.Context) (ids []ID, _ error) {
-	keys, err := bucket.Keys(ctx, a, backupsDir)
+func (a *Archive) IDs(ctx context.Context) ([]ID, error) {
+	return idsOf(bucket.Keys(ctx, a, backupsDir))
+}
+
+// IDsWith is IDs, from a listing that is new enough to have one, if that is not "".
+func (a *Archive) IDsWith(ctx context.Context, id ID) ([]ID, error) {
+	if id == "" {
+		return a.IDs(ctx)
+	}
+	return idsOf(bucket.KeysWith(ctx, a, backupsDir, id.key()))
+}
+
+func idsOf(keys []string, err error) (ids []ID, _ error) {
 	for _, key := range keys {
 		if _, id := SplitAddress("/" + key); id.key() == key {
 			ids = append(ids, id)
@@ -89,13 +112,33 @@ func (a *Archive) IDs(ctx context.Context) (ids []ID, _ error) {
 	return ids, err
 }
 
-// Newest returns the last of those, or "".
+// Newest returns the last finished backup, or "". It asks for the last that was begun by name, since a listing may be late.
 func (a *Archive) Newest(ctx context.Context) (ID, error) {
 	ids, err := a.IDs(ctx)
-	if len(ids) == 0 {
+	if err != nil {
 		return "", err
 	}
-	return ids[len(ids)-1], nil
+	newest := slices.Max(append(ids, ""))
+	b, err := a.Begun(ctx)
+	if err != nil {
+		return "", err
+	} else if b.ID <= newest {
+		return newest, nil
+	} else if err := a.find(ctx, b.ID.key()); errors.Is(err, fs.ErrNotExist) {
+		return newest, nil
+	} else if err != nil {
+		return "", err
+	}
+	return b.ID, nil
+}
+
+// find gives [fs.ErrNotExist] for a missing object.
+func (a *Archive) find(ctx context.Context, key string) error {
+	body, err := a.Get(ctx, key, 0)
+	if err != nil {
+		return err
+	}
+	return body.Close()
 }
 
 // Manifest reads one.
@@ -117,7 +160,7 @@ func (a *Archive) AddressOf(id ID) string { return a.Address + "/" + id.key() }
 // SplitAddress undoes AddressOf. The address of a whole archive has no ID.
 func SplitAddress(address string) (archive string, id ID) {
 	id = ID(strings.TrimSuffix(path.Base(address), jsonSuffix))
-	if archive, found := strings.CutSuffix(address, "/"+id.key()); found && !id.time().IsZero() {
+	if archive, found := strings.CutSuffix(address, "/"+id.key()); found && !id.Time().IsZero() {
 		return archive, id
 	}
 	return address, ""

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -19,6 +22,8 @@ const (
 	doneName  = "/done" + jsonSuffix
 	smallName = "/small"
 	largeName = "/large"
+
+	salvageSuffix = "-salvage"
 )
 
 // Part is one shard's dump, cut in two after its small rows. The next backup of changes reads only those.
@@ -49,6 +54,9 @@ func shardDir(shard int) string { return fmt.Sprintf("%s%04d/", shardsDir, shard
 
 // NewDir returns a place for one try at a shard's part of a backup. Two nodes never write to the same.
 func NewDir(shard int, id ID) string { return shardDir(shard) + string(id) + "." + rand.Text()[:8] }
+
+// NewSalvageDir is NewDir for a salvage, which backups may overtake.
+func NewSalvageDir(shard int, id ID) string { return NewDir(shard, id) + salvageSuffix }
 
 func idOfDir(dir string) ID { return ID(strings.TrimSuffix(path.Base(dir), path.Ext(dir))) }
 
@@ -105,18 +113,34 @@ type Stored map[string]int64
 
 // Stored lists a shard's objects.
 func (a *Archive) Stored(ctx context.Context, shard int) (Stored, error) {
-	stored := Stored{}
+	stored, done := Stored{}, map[string]bool{}
 	for object, err := range a.List(ctx, shardDir(shard)) {
-		dir := path.Dir(object.Key)
-		if _, done := stored[dir]; err != nil {
+		if dir := path.Dir(object.Key); err != nil {
 			return nil, err
-		} else if done {
-			stored[dir] += object.Size
 		} else if object.Key == dir+doneName {
-			stored[dir] = 0
+			done[dir] = true
+		} else {
+			stored[dir] += object.Size
 		}
 	}
+	maps.DeleteFunc(stored, func(dir string, _ int64) bool { return !done[dir] })
 	return stored, nil
+}
+
+// CheckParts fails if a sweep has begun to delete a part that a backup needs.
+func (a *Archive) CheckParts(ctx context.Context, m *Manifest) error {
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(describedAtOnce)
+	for _, p := range slices.Concat(m.Shards...) {
+		reads.Go(func() error {
+			err := a.find(ctx, p.Dir+doneName)
+			if errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("%w: %s has been deleted", ErrDamaged, p.Dir)
+			}
+			return err
+		})
+	}
+	return reads.Wait()
 }
 
 // Has reports whether no piece of a chain is missing.

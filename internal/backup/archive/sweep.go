@@ -8,22 +8,21 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
-
-	"github.com/cenkalti/backoff/v5"
 
 	"github.com/larkfeed/atmirror/internal/bucket"
 )
 
-// listedWithin is how long a sweep waits for the store to list a backup that it has confirmed.
-const listedWithin = 30 * time.Second
+// AbandonedAfter is how long a backup or a salvage may take, before its parts count as left over.
+const AbandonedAfter = 48 * time.Hour
 
 // Sweep deletes the backups that began before a time, if they are older than one that is known to be finished.
-// Then it deletes the parts that no backup needs, of those up to an ID. Later ones may be of a backup that is under way.
+// Then it deletes the parts that no backup needs, of those up to an ID. Later ones, and a salvage's, may still be under way.
 //
 // A backup counts as gone only if it is not listed, and also not found by its name. While one is in doubt, all parts that it may need stay.
 func (a *Archive) Sweep(ctx context.Context, finished ID, before time.Time, upTo ID) error {
-	listed, err := a.idsWith(ctx, finished)
+	listed, err := a.IDsWith(ctx, finished)
 	if err != nil {
 		return err
 	}
@@ -36,9 +35,11 @@ func (a *Archive) Sweep(ctx context.Context, finished ID, before time.Time, upTo
 	slices.Sort(ids)
 	var expired []string
 	var doubt error
+	var doubted ID
+	needed, wasNeeded := map[string]bool{}, map[string]bool{}
 	for _, id := range slices.Compact(ids) {
 		m, err := a.Manifest(ctx, id)
-		began := id.time()
+		began := id.Time()
 		if err == nil {
 			began = m.Began
 		}
@@ -47,40 +48,59 @@ func (a *Archive) Sweep(ctx context.Context, finished ID, before time.Time, upTo
 			return err
 		case missing && !slices.Contains(listed, id):
 		case id < finished && began.Before(before):
-			expired = append(expired, id.key())
+			if expired = append(expired, id.key()); err == nil {
+				for _, p := range slices.Concat(m.Shards...) {
+					wasNeeded[p.Dir] = true
+				}
+			}
 		case err != nil:
-			maps.DeleteFunc(unneeded, func(_ string, of ID) bool { return of <= id })
+			doubted = id
 			if !missing { // A listing may still show one that was just deleted.
 				doubt = fmt.Errorf("%w; older parts stay until it expires, or you delete it", err)
 			}
 		default:
 			for _, p := range slices.Concat(m.Shards...) {
-				delete(unneeded, p.Dir)
+				needed[p.Dir] = true
 			}
 		}
 	}
 	if err := a.Delete(ctx, expired...); err != nil {
 		return err
 	}
+	isUnneeded := func(dir string) bool { return !needed[dir] && idOfDir(dir) > doubted && idOfDir(dir) <= upTo }
+	maps.DeleteFunc(unneeded, func(dir string, of ID) bool {
+		return !isUnneeded(dir) || strings.HasSuffix(dir, salvageSuffix) && !wasNeeded[dir] && upTo.Time().Sub(of.Time()) < AbandonedAfter
+	})
 	for _, dir := range slices.Sorted(maps.Keys(unneeded)) {
-		if unneeded[dir] > upTo {
-			continue
-		} else if err := a.deletePart(ctx, dir); err != nil {
+		if err := a.deletePart(ctx, dir); err != nil {
 			return err
 		}
+	}
+	if err := a.destroyOldVersions(ctx, isUnneeded); err != nil {
+		return fmt.Errorf("the bucket keeps versions of deleted objects, so the nodes must be allowed to list and delete versions: %w", err)
 	}
 	return doubt
 }
 
-// idsWith returns a listing of the backups that is new enough to have one, if that is not "".
-func (a *Archive) idsWith(ctx context.Context, id ID) ([]ID, error) {
-	return backoff.Retry(ctx, func() ([]ID, error) {
-		ids, err := a.IDs(ctx)
-		if err == nil && id != "" && !slices.Contains(ids, id) {
-			return nil, fmt.Errorf("the store does not list %s", id.key())
+// destroyedAtOnce bounds the versions that are held in memory.
+const destroyedAtOnce = 100_000
+
+// destroyOldVersions deletes for good the former heartbeats, and what has been deleted of some parts.
+func (a *Archive) destroyOldVersions(ctx context.Context, isUnneeded func(dir string) bool) error {
+	var old []bucket.Version
+	for _, prefix := range []string{shardsDir, heartbeatKey} {
+		for v, err := range a.OldVersions(ctx, prefix) {
+			if err == nil && len(old) == destroyedAtOnce {
+				old, err = nil, a.Destroy(ctx, old...)
+			}
+			if dir := path.Dir(v.Key); err != nil {
+				return err
+			} else if v.Key == heartbeatKey || !idOfDir(dir).Time().IsZero() && isUnneeded(dir) {
+				old = append(old, v)
+			}
 		}
-		return ids, backoff.Permanent(err)
-	}, backoff.WithMaxElapsedTime(listedWithin))
+	}
+	return a.Destroy(ctx, old...)
 }
 
 // partDirs lists the parts, each with the backup for which it was written.
@@ -89,7 +109,7 @@ func (a *Archive) partDirs(ctx context.Context) (map[string]ID, error) {
 	for object, err := range a.List(ctx, shardsDir) {
 		if err != nil {
 			return nil, err
-		} else if dir := path.Dir(object.Key); !idOfDir(dir).time().IsZero() {
+		} else if dir := path.Dir(object.Key); !idOfDir(dir).Time().IsZero() {
 			dirs[dir] = idOfDir(dir)
 		}
 	}

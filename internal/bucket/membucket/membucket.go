@@ -3,8 +3,10 @@ package membucket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"iter"
@@ -12,12 +14,18 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/bucket"
 )
 
-// Bucket is empty when it is zero.
+// Bucket is empty when it is zero. It lists out of order, and keeps a version of each deleted object.
 type Bucket struct {
+	// ListLag is how long a new object is left out of listings.
+	ListLag time.Duration
+
+	created sync.Map // key -> time.Time
+	deleted sync.Map // of keys
 	objects sync.Map // key -> []byte
 	before  atomic.Pointer[Hook]
 }
@@ -47,6 +55,7 @@ func (b *Bucket) Put(ctx context.Context, key string, body io.ReadSeeker) error 
 		err = b.enter(ctx, "Put", key)
 	}
 	if err == nil {
+		b.created.LoadOrStore(key, time.Now())
 		b.objects.Store(key, data)
 	}
 	return err
@@ -73,11 +82,13 @@ func (b *Bucket) List(ctx context.Context, prefix string) iter.Seq2[bucket.Objec
 		}
 		var found []bucket.Object
 		for key, data := range b.objects.Range {
-			if strings.HasPrefix(key.(string), prefix) {
+			if at, _ := b.created.Load(key); strings.HasPrefix(key.(string), prefix) && time.Since(at.(time.Time)).Abs() >= b.ListLag {
 				found = append(found, bucket.Object{Key: key.(string), Size: int64(len(data.([]byte)))})
 			}
 		}
-		slices.SortFunc(found, func(a, b bucket.Object) int { return strings.Compare(a.Key, b.Key) })
+		slices.SortFunc(found, func(a, b bucket.Object) int {
+			return cmp.Compare(crc32.ChecksumIEEE([]byte(a.Key)), crc32.ChecksumIEEE([]byte(b.Key)))
+		})
 		for _, object := range found {
 			if !yield(object, nil) {
 				return
@@ -92,7 +103,35 @@ func (b *Bucket) Delete(ctx context.Context, keys ...string) error {
 		if err := b.enter(ctx, "Delete", key); err != nil {
 			return err
 		}
-		b.objects.Delete(key)
+		if _, found := b.objects.LoadAndDelete(key); found {
+			b.deleted.Store(key, nil)
+		}
+	}
+	return nil
+}
+
+// OldVersions implements [bucket.Bucket].
+func (b *Bucket) OldVersions(ctx context.Context, prefix string) iter.Seq2[bucket.Version, error] {
+	return func(yield func(bucket.Version, error) bool) {
+		if err := b.enter(ctx, "OldVersions", prefix); err != nil {
+			yield(bucket.Version{}, err)
+			return
+		}
+		for key := range b.deleted.Range {
+			if strings.HasPrefix(key.(string), prefix) && !yield(bucket.Version{Key: key.(string), ID: "1"}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// Destroy implements [bucket.Bucket].
+func (b *Bucket) Destroy(ctx context.Context, versions ...bucket.Version) error {
+	for _, v := range versions {
+		if err := b.enter(ctx, "Destroy", v.Key); err != nil {
+			return err
+		}
+		b.deleted.Delete(v.Key)
 	}
 	return nil
 }
