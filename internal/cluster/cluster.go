@@ -65,6 +65,7 @@ type Cluster struct {
 	gauge        gauge
 	unreached    atomic.Bool // see noteUnreached
 	traffic      traffic
+	lineage      lineage
 	restartCheck restartCheck
 	savedVersion atomic.Int64                // the Format of the node's file on the disk
 	imported     sync.Map                    // of the shards that this node's restore has loaded
@@ -256,7 +257,7 @@ func (c *Cluster) adopt(l *layout) {
 	c.viewMu.Lock()
 	defer c.viewMu.Unlock()
 	old := c.view.Load()
-	if l == nil || old == nil || l.Cluster != old.Cluster || l.Version <= old.Version {
+	if l == nil || old == nil || l.Cluster != old.Cluster || l.Version <= old.Version || c.overlooks(l, old.layout) {
 		return
 	}
 	if err := c.checkProgram(l); err != nil {

@@ -102,6 +102,9 @@ func (ctl *controller) update(edit func(*layout) error) (*layout, error) {
 	ctl.mu.Lock()
 	defer ctl.mu.Unlock()
 	next := ctl.current.clone()
+	if v := ctl.c.view.Load(); v.Version >= next.Version+forkStep/2 { // A recovery was interrupted before it forked this group.
+		next = v.clone()
+	}
 	if err := edit(next); err != nil {
 		return nil, err
 	}

@@ -65,6 +65,7 @@ func (c *Cluster) hello() hello {
 func (c *Cluster) serveHello(_ context.Context, from peer.Header, caller hello) (hello, error) {
 	c.noteClaim(from)
 	c.notePeer(caller)
+	c.noteVersion(caller.Cluster, caller.Addr, caller.Version)
 	h := c.hello()
 	if caller.ID != c.id {
 		h.Yours = c.host.Incarnation(uint64(caller.ID))

@@ -52,88 +52,6 @@ type Fork struct {
 	Last    uint64
 }
 
-// RecoveryPlan is what a recovery would do.
-type RecoveryPlan struct {
-	Lost  []string
-	Forks []Fork
-
-	lost            []NodeID
-	picture         *picture
-	forksMembership bool
-	highest         uint64 // of the layout's version, and all terms and indexes
-}
-
-// FirstLiving returns the member that is to carry a recovery out, so that no two run at once.
-func (c *Cluster) FirstLiving(ctx context.Context) NodeID {
-	return slices.Min(append(slices.Collect(maps.Keys(c.survey(ctx, c.view.Load().layout, noBriefing).reports)), c.id))
-}
-
-// PlanRecovery changes nothing. The operator must have named exactly the members that are silent.
-func (c *Cluster) PlanRecovery(ctx context.Context, lost []string) (*RecoveryPlan, error) {
-	if c.pool == nil || c.Restoring() {
-		return nil, fmt.Errorf("%w: a node that runs alone, or is being restored, has nothing to recover", ErrRefused)
-	}
-	_ = c.greetAgain(false) // It fetches the newest layout, and fails only for a stranger's answer.
-	p := c.survey(ctx, c.view.Load().layout, noBriefing)
-	plan := &RecoveryPlan{picture: p, highest: p.Version}
-	var unnamed []string
-	for _, m := range p.Nodes {
-		switch named := slices.Contains(lost, m.name()) || slices.Contains(lost, m.ID.String()); {
-		case p.reports[m.ID] != nil && named:
-			return nil, fmt.Errorf("%w: %s is up; if that is a new node in a lost one's place, leave it out, as the lost one needs no naming", ErrRefused, m.name())
-		case p.reports[m.ID] != nil || slices.Contains(p.Removed, m.ID):
-		case named || m.Addr == "":
-			plan.lost, plan.Lost = append(plan.lost, m.ID), append(plan.Lost, m.name())
-		default:
-			unnamed = append(unnamed, m.name())
-		}
-	}
-	if unnamed != nil {
-		return nil, fmt.Errorf("%w: these nodes do not answer, so start them, or name them as lost: %s", ErrRefused, strings.Join(unnamed, " "))
-	}
-	return plan, c.planForks(ctx, plan)
-}
-
-func (c *Cluster) planForks(ctx context.Context, plan *RecoveryPlan) error {
-	p := plan.picture
-	living := slices.Sorted(maps.Keys(p.reports))
-	best, holders := make([]replica.Status, len(p.Place)), make([]NodeID, len(p.Place))
-	for i, result := range c.own.replicas.CallEach(ctx, living, nothing) {
-		if result.Err != nil {
-			return fmt.Errorf("%s: %w", p.names(living[i])[0], result.Err)
-		}
-		for _, s := range result.Resp {
-			plan.highest = max(plan.highest, s.Term, s.Last.Index)
-			if slot := p.slot(s.Group); !s.Installing && s.Applied > 0 && best[slot].Last.Before(s.Last) {
-				best[slot], holders[slot] = s, living[i]
-			}
-		}
-	}
-	loading := map[NodeID]int{}
-	load := func(id NodeID) int {
-		return p.reports[id].shards(p.layout) + loading[id] + p.Shards*oneIf(p.member(id).Draining)
-	}
-	mostAreUp := func(voters []NodeID) bool {
-		return 2*len(slices.DeleteFunc(slices.Clone(voters), func(id NodeID) bool { return p.reports[id] == nil })) > len(voters)
-	}
-	for slot, g := range p.groups {
-		switch {
-		case g != nil && mostAreUp(g.Voters):
-		case mostAreUp(nodeIDs(best[slot].Voters)) && !best[slot].Changing:
-			return fmt.Errorf("%w: %s has no leader, although most of its voters are up: wait for its election, or see `cluster status`, which may ask for trust-disk", ErrRefused, p.slotName(slot))
-		case slot == p.metaSlot():
-			plan.forksMembership = true
-		case holders[slot] != 0:
-			plan.Forks = append(plan.Forks, Fork{slot, holders[slot], true, best[slot].Last.Index})
-		default:
-			emptiest := slices.MinFunc(living, func(a, b NodeID) int { return load(a) - load(b) })
-			plan.Forks = append(plan.Forks, Fork{Shard: slot, Node: emptiest})
-			loading[emptiest]++
-		}
-	}
-	return nil
-}
-
 // recovery is a plan's change to the layout.
 type recovery struct {
 	At    uint64
@@ -166,24 +84,33 @@ func (r *recovery) apply(l *layout) {
 func (c *Cluster) BeginRecovery(ctx context.Context, plan *RecoveryPlan) error {
 	p := plan.picture
 	now := time.Now().UnixMicro()
-	r := &recovery{max(uint64(now), plan.highest+forkStep), now, plan.lost, plan.Forks}
+	r := &recovery{max(uint64(now), plan.highest+forkStep), now, plan.lost, slices.Clone(plan.Forks)}
+	for i, f := range r.Forks {
+		r.Forks[i].HasCopy = f.HasCopy && plan.IsCurrent(f.Shard) // Any other needs a refill, as a backup does.
+	}
 	var err error
 	if plan.forksMembership {
-		err = c.forkMembership(ctx, r)
+		err = c.forkMembership(ctx, p, r)
 	} else if len(r.Lost)+len(r.Forks) > 0 {
 		_, err = c.request(ctx, change{Kind: changeRecover, Recovery: r})
 	}
 	if err != nil {
 		return err
+	} else if err := c.handOut(ctx, p, c.view.Load().layout); err != nil {
+		return err
 	}
-	l := c.view.Load().layout
+	return c.checkPlan(ctx, plan)
+}
+
+// handOut returns once the nodes that answered a survey have saved a layout.
+func (c *Cluster) handOut(ctx context.Context, p *picture, l *layout) (err error) {
 	for _, result := range c.own.keep.CallEach(ctx, slices.Collect(maps.Keys(p.reports)), func(NodeID) *layout { return l }) {
 		err = errors.Join(err, result.Err)
 	}
 	return err
 }
 
-func (c *Cluster) forkMembership(ctx context.Context, r *recovery) error {
+func (c *Cluster) forkMembership(ctx context.Context, p *picture, r *recovery) error {
 	l := c.view.Load().clone()
 	r.Forks = append(slices.Clip(r.Forks), Fork{Shard: l.metaSlot(), Node: c.id})
 	r.apply(l)
@@ -195,7 +122,7 @@ func (c *Cluster) forkMembership(ctx context.Context, r *recovery) error {
 		return err
 	}
 	// A sole voter first hears those on which its layout places the group, so that must not be the old one.
-	if _, err := c.keepLayout(ctx, l); err != nil {
+	if err := c.handOut(ctx, p, l); err != nil {
 		return err
 	}
 	return c.host.ForkFrom(ctx, replica.MetaGroup, r.At, &stream)

@@ -36,7 +36,7 @@ func (c *Cluster) registerOwn() {
 		trust:    rpc.RegisterNode(c.calls, "cluster.trust", c.serveTrust),
 		change:   rpc.RegisterOrder(c.calls, "cluster.change", rpc.MetaLeader, c.changeLine, c.serveChange),
 		keep:     rpc.RegisterNode(c.calls, "cluster.keep", c.keepLayout),
-		replicas: rpc.RegisterNode(c.calls, "cluster.replicas", func(context.Context, struct{}) ([]replica.Status, error) { return c.host.Statuses(), nil }),
+		replicas: rpc.RegisterNode(c.calls, "cluster.replicas", c.serveReplicas),
 	}
 	c.calls.KeepErrors(ErrRefused, context.DeadlineExceeded)
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -26,6 +27,9 @@ func (c directory) Reach(to NodeID) (addr string, h peer.Header, err error) {
 	}
 	if addr == "" || c.pool == nil {
 		return "", h, fmt.Errorf("node %v is %w: it has no known address", to, peer.ErrUnreachable)
+	}
+	if err := c.checkLineage(to); err != nil {
+		return "", h, fmt.Errorf("%w: %w", peer.ErrUnreachable, err)
 	}
 	return addr, c.header(to), nil
 }
@@ -55,7 +59,7 @@ func (c directory) Admit(ctx context.Context, h peer.Header) error {
 		case <-time.After(500 * time.Millisecond):
 		}
 	}
-	if err := c.usable(); err != nil {
+	if err := cmp.Or(c.usable(), c.checkLineage(NodeID(h.From))); err != nil {
 		return peer.Refuse(err)
 	}
 	switch l := c.view.Load(); {
@@ -111,7 +115,7 @@ func (c *Cluster) serveRaft(_ context.Context, from NodeID, s *peer.Stream) erro
 	defer c.host.Ping(uint64(from))
 	for {
 		batch, err := s.Recv()
-		if err != nil {
+		if err = cmp.Or(err, c.checkLineage(from)); err != nil {
 			return err
 		}
 		if err := c.host.Receive(uint64(from), batch); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Recovery is the operator's order to give up some nodes, and to have their shards go on without them.
@@ -38,6 +39,8 @@ type RecoveryReport struct {
 	FromBackup []int     `json:"from_backup,omitempty"`
 	FromHosts  []int     `json:"from_hosts,omitempty"`
 	BackedUp   time.Time `json:"backed_up,omitzero"`
+	// MayBeOld has those of FromCopy whose node was down or out of touch.
+	MayBeOld []int `json:"may_be_old,omitempty"`
 	// Unfinished is set if an earlier recovery was interrupted.
 	Unfinished bool `json:"unfinished,omitempty"`
 	// Refilling says what each shard of an earlier recovery still waits for, or went on without, if there is nothing else to do.
@@ -85,6 +88,9 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 		switch {
 		case f.HasCopy:
 			report.FromCopy = append(report.FromCopy, f.Shard)
+			if !plan.IsCurrent(f.Shard) && n.cluster.ActiveVersion() >= version.Sixth {
+				report.MayBeOld = append(report.MayBeOld, f.Shard)
+			}
 		case from != nil:
 			report.FromBackup, report.BackedUp = append(report.FromBackup, f.Shard), from.Manifest.Began
 		default:

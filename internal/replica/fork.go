@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"io"
 )
 
 // A group that has lost its majority for good can go on from one replica, as its only voter. It does so at a term and
@@ -39,21 +38,4 @@ func (h *Host) Fork(ctx context.Context, group uint16, at uint64) error {
 		}
 		return errors.Join(err, h.addAndStart(group, 0))
 	})
-}
-
-// ForkFrom is Fork from a dump, in place of whatever the node has of the group.
-func (h *Host) ForkFrom(ctx context.Context, group uint16, at uint64, stream io.Reader) error {
-	if err := h.Drop(group); err != nil {
-		return err
-	}
-	h.adminMu.Lock()
-	state, err := readApplied(h.cfg.DB, group)
-	if err == nil && state.Condition == dropped && h.group(group) == nil {
-		err = h.erase(group, applied{})
-	}
-	h.adminMu.Unlock()
-	if err != nil {
-		return err
-	}
-	return h.importAs(ctx, group, stream, func(applied) applied { return h.forked(at) })
 }

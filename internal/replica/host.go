@@ -60,6 +60,7 @@ type Host struct {
 	gauges    gauges
 	fitness   fitnessGauge
 	snapshots snapshots
+	forking   sync.Map // has the groups that a dump is replacing, each with a channel that is closed after that
 
 	// adminMu is held while a group comes or goes.
 	adminMu syncx.LongMutex

@@ -71,6 +71,10 @@ func (g *group) receive(m *pb.Message) {
 		}
 		return
 	case pb.MsgAppResp:
+		// A replica that was forked answers with its own commit index. Raft would panic when it looks for that entry.
+		if m.GetTerm() == g.hard.Term && m.GetIndex() > g.last.Index {
+			return
+		}
 		g.touch()
 	case pb.MsgVoteResp:
 		// With five voters, a run may be shut out by others while its vote for this candidate stands.
