@@ -11,7 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const forkAt = 1 << 40
+// forkAt is a date in microseconds, as in a real recovery.
+const forkAt = 1_800_000_000_123_456
 
 func (m *machine) dump(t *testing.T) []byte {
 	var out bytes.Buffer
@@ -73,9 +74,12 @@ func TestAGroupThatMeetsAForkOfItselfDoesNotCrash(t *testing.T) {
 	require.NoError(t, m.up().Fork(t.Context(), 0, forkAt))
 	net.set(0, "forked", nil, m)
 	net.heal()
-	for range 20 {
-		net.set(0, "k", []byte("later"), rest...)
-		m.up().wait(2)
-	}
+	net.eventually("the old group leads in a later term", func() bool {
+		return slices.ContainsFunc(rest, func(old *machine) bool {
+			return old.status(0).Leading && old.status(0).Term > forkAt && m.status(0).Leader == old.up().ID()
+		})
+	})
+	m.up().wait(10)
+	net.set(0, "k", []byte("later"), rest...)
 	rest[0].shows(0, "k", "later")
 }
