@@ -98,6 +98,9 @@ func breaches(released, got Pins) string {
 		}
 		for _, line := range without(got[name], released[name]) {
 			path, rest, _ := strings.Cut(line, ": ")
+			if strings.HasSuffix(path, "]") { // The elements of a field are left out with it.
+				continue
+			}
 			parent := path[:max(strings.LastIndex(path, "."), 0)] + ": " + Fields
 			if !strings.Contains(rest, Optional) && slices.ContainsFunc(released[name], func(l string) bool { return strings.HasPrefix(l, parent) }) && rest != "" {
 				fmt.Fprintf(&out, "%s: this field needs omitempty or omitzero: %s\n", name, line)

@@ -32,5 +32,7 @@ func TestOnlyAnUnreleasedVersionCanBeRenewed(t *testing.T) {
 
 	require.ErrorContains(t, check(root, "types", Pins{"row": row[:1]}, 6, renewAll), "this is gone")
 	require.ErrorContains(t, check(root, "types", with("value.2: int"), 6, renewAll), "needs omitempty")
+	require.ErrorContains(t, check(root, "types", with("value.2: []", "value.2[]: int"), 6, renewAll), "needs omitempty")
 	require.NoError(t, check(root, "types", grown, 6, renewAll))
+	require.NoError(t, check(root, "types", with("value.2: [], optional", "value.2[]: int"), 6, renewAll))
 }
