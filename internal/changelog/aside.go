@@ -20,7 +20,10 @@ import (
 func hashDID(did string) uint32 { return crc32.ChecksumIEEE([]byte(did)) }
 
 // noteNeeds records what an opening says of the deletes that the consumer needs.
-func (c *consumer) noteNeeds(u Update, o Opening) {
+func (cs *Consumers) noteNeeds(u Update, c *consumer, o Opening) {
+	if len(o.DIDs) > len(c.Repos) && cs.notedRepos()+len(o.DIDs) > maxNotedRepos {
+		o.DIDs = nil // Erasures then wait for it as for one that wants every repo.
+	}
 	since := cmp.Or(c.NeedsDeletes, u.Header.Changes.Head)
 	if o.Replace || o.NoDeletes || o.Numbered {
 		since = 0
@@ -33,6 +36,16 @@ func (c *consumer) noteNeeds(u Update, o Opening) {
 		c.Repos = append(c.Repos, hashDID(did))
 	}
 	u.PutConsumer(c.Consumer)
+}
+
+// maxNotedRepos keeps all consumers' rows within one entry, beside [MaxConsumers] and [MaxSpecBytes].
+const maxNotedRepos = 1 << 19
+
+func (cs *Consumers) notedRepos() (n int) {
+	for _, c := range cs.byName {
+		n += len(c.Repos)
+	}
+	return n
 }
 
 // needs reports whether the consumer may hold records that only this purge's ops can take out.

@@ -86,7 +86,7 @@ func (cs *Consumers) Open(u Update, o Opening) (Opened, error) {
 		c.setRefused(u, rewound)
 	}
 	if err == nil {
-		c.noteNeeds(u, o)
+		cs.noteNeeds(u, c, o)
 	}
 	if o.Hold && err == nil {
 		c.hold(u)

@@ -22,9 +22,9 @@ import (
 )
 
 const (
-	// Labels go to their shards each sendEvery, or once there are batchLabels. All shards are told the place each reportEvery.
-	sendEvery, reportEvery = 100 * time.Millisecond, 10 * time.Second
-	batchLabels            = 2000
+	// Labels go to their shards each sendEvery, or once there are batchLabels or batchBytes. All shards are told the place each reportEvery.
+	sendEvery, reportEvery  = 100 * time.Millisecond, 10 * time.Second
+	batchLabels, batchBytes = 2000, 1 << 20
 	// The labeler's document is read again each lookUpEvery, or within reportEvery of a label that is refused.
 	lookUpEvery = 5 * time.Minute
 )
@@ -91,6 +91,7 @@ type reading struct {
 	sent    []int64 // by shard, where its last batch ended
 	pending map[int][]Received
 	count   int
+	bytes   int
 	live    bool // the history has been read
 	refused atomic.Bool
 	warn    rate.Sometimes
@@ -151,7 +152,7 @@ func (r *reading) carry(ctx context.Context, frames <-chan frame) (err error) {
 			wasLive := r.live
 			if r.take(f); r.live != wasLive {
 				err = r.send(ctx, true)
-			} else if r.count >= batchLabels {
+			} else if r.count >= batchLabels || r.bytes >= batchBytes {
 				err = errors.Join(r.send(ctx, false), r.Yield(ctx))
 			} else if due == nil && r.count > 0 {
 				due = time.After(sendEvery)
@@ -182,6 +183,7 @@ func (r *reading) take(f frame) {
 			continue
 		}
 		s := r.ShardOf(l.account())
+		r.bytes += l.size()
 		r.pending[s] = append(r.pending[s], Received{l, f.Seq})
 		// A busy stream is never quiet. An old label may claim any time, but hardly one during this connection.
 		r.live = r.live || l.Created().After(r.began) && l.Created().Before(r.Date().Add(time.Minute))
@@ -199,7 +201,7 @@ func (r *reading) send(ctx context.Context, toAll bool) error {
 			batches[s], r.sent[s] = Batch{r.Labeler, r.sent[s], at, r.pending[s], toAll}, at.Seq
 		}
 	}
-	r.pending, r.count = map[int][]Received{}, 0
+	r.pending, r.count, r.bytes = map[int][]Received{}, 0, 0
 	followed, err := r.Send(ctx, batches)
 	for _, follows := range followed {
 		if !follows {

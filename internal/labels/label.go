@@ -71,6 +71,11 @@ func (l Label) verify(labeler string, key verify.Key) error {
 	return key.Verify(l.Signed(), l.Sig)
 }
 
+// size is about that of its encoding.
+func (l Label) size() int {
+	return len(l.Src) + len(l.URI) + len(l.Version()) + len(l.Val) + len(l.Cts) + len(orZero(l.Exp)) + len(l.Sig) + 64
+}
+
 func orZero[T any](p *T) (v T) {
 	if p != nil {
 		v = *p

@@ -61,6 +61,22 @@ type Batch struct {
 	ToAll bool
 }
 
+// Parts splits a batch into those that one write each can hold. Only the last moves the shard's place on.
+func (b Batch) Parts() (parts []Batch) {
+	part := b
+	part.Place = Place{Run: b.Place.Run, Seq: b.After}
+	from, size := 0, 0
+	for i, r := range b.Labels {
+		if size >= batchBytes {
+			part.Labels = b.Labels[from:i]
+			parts, from, size = append(parts, part), i, 0
+		}
+		size += r.Label.size()
+	}
+	b.Labels = b.Labels[from:]
+	return append(parts, b)
+}
+
 func get[T any](v store.View, k []byte) (row T, err error) {
 	_, err = v.Get(k, func(value []byte) error { return decode(value, &row) })
 	return row, err
@@ -149,7 +165,7 @@ func Erase(v store.View, w *store.Writes, did string) error {
 			w.Delete(v.Shard.LabelKey(kindLabel).Str(row.Label.Key()))
 			w.Delete(v.Shard.LabelKey(kindChange).U64(row.Position))
 			found = true
-			return cmp.Or(err, store.StopUnless(w.Rows() < ErasedAtOnce))
+			return cmp.Or(err, store.StopUnless(w.Len() < ErasedAtOnce))
 		})
 		if found {
 			w.Set(v.Shard.LabelKey(kindDropped).Str(did), nil)
@@ -161,8 +177,8 @@ func Erase(v store.View, w *store.Writes, did string) error {
 	return nil
 }
 
-// ErasedAtOnce is about how many rows [Erase] lets w have. If it has so many, commit it and call again.
-const ErasedAtOnce = 4096
+// ErasedAtOnce is about how many bytes [Erase] lets w have. If it has so many, commit it and call again.
+const ErasedAtOnce = 256 << 10
 
 // startOverForUnerased forgets the shard's places if an account whose labels were dropped is no longer erased.
 func startOverForUnerased(v store.View, w *store.Writes) (found bool, _ error) {
@@ -172,7 +188,7 @@ func startOverForUnerased(v store.View, w *store.Writes) (found bool, _ error) {
 			w.Delete(v.Shard.LabelKey(kindDropped).Str(string(did)))
 			found = true
 		}
-		return err
+		return cmp.Or(err, store.StopUnless(w.Len() < ErasedAtOnce))
 	})
 	if places := v.Shard.LabelKey(kindPlace); found {
 		w.DeleteRange(places, places.End())

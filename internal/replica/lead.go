@@ -3,10 +3,11 @@ package replica
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/larkfeed/atmirror/internal/syncx"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -67,10 +68,12 @@ func (l *Lead) Context() context.Context { return l.ctx }
 // group's two big-endian bytes, perhaps plus 0x4000 or 0x8000, and a third that is not 0.
 // Propose never blocks. What commits is always a prefix of the proposals. applied, if not nil, runs
 // in order after the local apply, must not block, and never runs for an entry that did not commit.
+// A batch of more than MaxEntryBytes ends the Lead.
 func (l *Lead) Propose(repr []byte, applied func()) {
 	// In the log, a bad batch would stop every replica at every start.
 	if len(repr) > MaxEntryBytes {
-		panic(fmt.Sprintf("replica: a proposal of %d bytes is over MaxEntryBytes", len(repr)))
+		l.refuse(len(repr))
+		return
 	}
 	must(checkBatch(l.group.id, repr))
 	l.mu.Lock()
@@ -82,6 +85,18 @@ func (l *Lead) Propose(repr []byte, applied func()) {
 	binary.BigEndian.PutUint64(repr, uint64(makeStamp(l.term, l.count)))
 	l.callbacks = append(l.callbacks, applied)
 	l.group.leave(func(box *mailbox) { box.proposals = append(box.proposals, proposal{l, repr}) })
+}
+
+// refuse ends the Lead, since later proposals build on the one that is too large. The
+// election waits a second, in case the next Lead begins with the same write.
+func (l *Lead) refuse(bytes int) {
+	l.cancel()
+	l.group.logger.Error("a write is too large for the log, so it fails and the lead begins again", "bytes", bytes, "limit", MaxEntryBytes)
+	go func() {
+		if syncx.Sleep(l.group.ctx, time.Second) {
+			l.Resign()
+		}
+	}()
 }
 
 // noteApplied runs the callbacks of the next n proposals.

@@ -15,10 +15,15 @@ func (l *Leader) LabelPlace(labeler string) (labels.Place, error) {
 
 // TakeLabels commits a batch, if it follows the shard's place.
 func (l *Leader) TakeLabels(b labels.Batch) (follows bool, err error) {
-	err = l.writeLabels(func(w *store.Writes) (err error) {
-		follows, err = labels.Apply(l.view, w, b, time.Now())
-		return err
-	})
+	for _, part := range b.Parts() {
+		err = l.writeLabels(func(w *store.Writes) (err error) {
+			follows, err = labels.Apply(l.view, w, part, time.Now())
+			return err
+		})
+		if !follows || err != nil {
+			break
+		}
+	}
 	return follows, err
 }
 
@@ -27,7 +32,7 @@ func (l *Leader) eraseLabels(dids []string) error {
 	for len(dids) > 0 {
 		err := l.writeLabels(func(w *store.Writes) error {
 			for ; len(dids) > 0; dids = dids[1:] {
-				if err := labels.Erase(l.view, w, dids[0]); err != nil || w.Rows() >= labels.ErasedAtOnce {
+				if err := labels.Erase(l.view, w, dids[0]); err != nil || w.Len() >= labels.ErasedAtOnce {
 					return err
 				}
 			}

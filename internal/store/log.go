@@ -166,7 +166,7 @@ func (w *Writes) TrimLog(v View, a App, upTo uint64) (start uint64, err error) {
 	start = a.Start
 	err = v.ScanKeys(prefix, kv.Key(nil).U64(a.Start+1), func(rest []byte, it *pebble.Iterator) error {
 		end := binary.BigEndian.Uint64(rest)
-		if end > upTo {
+		if end > upTo || w.Rows() >= trimRows {
 			return errStop
 		}
 		start = end
