@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -10,7 +9,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/shard/change"
-	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // commit applies a commit that the actor has accepted.
@@ -30,23 +28,6 @@ func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
 		r.Added(p.PutOps(r.Copy, v.Ops))
 		r.Applied(w, v.Commit)
 	})
-}
-
-// findOld gives updates and deletes the records that they replace. Each costs about
-// as much as a whole commit, and often a disk read.
-func (r *repo) findOld(ops []atp.Op) error {
-	for i := range ops {
-		if op := &ops[i]; op.Action != atp.Create {
-			old, err := r.l.view.Record(r.Copy, op.Path, &r.pending)
-			if err != nil {
-				return err
-			} else if old.CID != op.Prev {
-				return fmt.Errorf("%w: the stored record %s is not the signed one", store.ErrCorrupt, op.Path)
-			}
-			op.Old = old.Record
-		}
-	}
-	return nil
 }
 
 // tell gives the apps a new status or identity.
@@ -85,14 +66,19 @@ func (r *repo) logStatus() error {
 // update makes of the state.
 func (r *repo) apply(c app.Change, ops []atp.Op, wants func(app uint32) bool, update func(*change.Prepared, actor.World)) error {
 	r.forgetApplied() // An applied write must not hide a later stage.
+	withOld, release, err := r.withOld(ops)
+	if err != nil {
+		return err
+	}
+	defer release()
 	for {
 		p := r.l.changes.Prepare(r.l.ctx, &r.State, actor.Repair, false)
-		err := r.findOld(ops)
+		err := p.CheckOps(ops)
 		if err == nil && (c.Kind != app.Status || !r.InLog.HasStatus) {
-			err = p.LogChange(c, change.OpsOf(ops))
+			err = p.LogChange(c, withOld)
 		}
 		if err == nil {
-			err = p.RunApps(&r.State, &r.pending, c, change.OpsOf(ops), wants)
+			err = p.RunApps(&r.State, &r.pending, c, withOld, wants)
 		}
 		if err == nil {
 			err = r.publish(p, update)

@@ -2,8 +2,12 @@ package shard
 
 import (
 	"context"
+	"time"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // reportDamage has the node find out whose copy is wrong, if err speaks of damage.
@@ -15,9 +19,45 @@ func (l *Leader) reportDamage(did string, err error) {
 
 // MarkDamaged takes a repo's copy out of use until it is repaired from its host.
 func (l *Leader) MarkDamaged(ctx context.Context, did string, copyID uint64, why string) error {
+	l.jobs.Reprieve(l.ctx, did) // If it can, the repo has another copy.
 	return l.each(ctx, []string{did}, func(_ int, r *repo) {
 		if r.Copy == copyID {
 			r.FoundDamaged(why)
 		}
 	})
+}
+
+// reprieveDamaged looks again at the copies that earlier leaders found damaged. Their hosts may never answer.
+func (l *Leader) reprieveDamaged() error {
+	for after := ""; ; {
+		dids, err := l.view.Troubled(store.Parked, after, 1000)
+		if len(dids) == 0 || err != nil {
+			return err
+		}
+		for _, after = range dids {
+			if s, err := l.view.State(after); err != nil {
+				return err
+			} else if !s.Damaged {
+				continue
+			} else if err := l.env.Pacer.Start(l.ctx, actor.Backfill, l.log.Strain); err != nil {
+				return err
+			}
+			l.jobs.Reprieve(l.ctx, after)
+		}
+	}
+}
+
+// tendDamaged does so once more after the raise to the version that can store every record.
+func (l *Leader) tendDamaged() error {
+	if l.log.Version() < version.Sixth {
+		if err := l.reprieveDamaged(); err != nil {
+			return err
+		}
+	}
+	for l.log.Version() < version.Sixth {
+		if !syncx.Sleep(l.ctx, 10*time.Second) {
+			return nil
+		}
+	}
+	return l.reprieveDamaged()
 }

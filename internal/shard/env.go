@@ -86,6 +86,7 @@ type Env struct {
 	Sightings hoststream.Sightings
 
 	lookups    lookupBudget
+	replaced   replacedBudget
 	listed     listedHosts
 	committed  committedHosts
 	last       lastCommit // from any stream

@@ -176,6 +176,7 @@ func (l *Leader) start() error {
 	l.spawn(l.foldRepos)
 	l.spawn(l.countUnkept)
 	l.spawn(l.indexTroubled)
+	l.spawn(l.tendDamaged)
 	l.spawn(l.hideBanned)
 	l.spawn(l.watchSeed)
 	l.spawn(l.announceHosts)

@@ -38,8 +38,8 @@ func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 			stored(kv.TagRow, func(path, value []byte) []kv.Row { return []kv.Row{{Key: path, Value: value}} }), false)
 		last := ""
 		for r, ok := next(); ok && failure == nil; r, ok = next() {
-			if e, err := entryOf(r); err == nil && e.Path > last {
-				if last = e.Path; !yield(e, nil) {
+			if len(r.Value) > 0 && string(r.Key) > last {
+				if last = string(r.Key); !yield(entryOf(r), nil) {
 					return
 				}
 			}

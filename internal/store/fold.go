@@ -61,13 +61,10 @@ func (f *Fold) prepare(rd *reading, from string, minRows int) error {
 			}
 			f.packs.Delete(packs.Key())
 		}
-		if err == nil {
-			err = f.rewrite(base, top)
-		}
 		if err != nil {
 			return err
 		}
-		if onPack() {
+		if f.rewrite(base, top); onPack() {
 			break // The rest must wait until the store shows the new packs.
 		}
 	}
@@ -76,21 +73,19 @@ func (f *Fold) prepare(rd *reading, from string, minRows int) error {
 }
 
 // rewrite packs a pack's records again with the rows that lie on it.
-func (f *Fold) rewrite(base, top []kv.Row) error {
+func (f *Fold) rewrite(base, top []kv.Row) {
 	packer := NewPacker(f.copy, f.version)
 	defer packer.Close()
 	merged := overlay(sliceCursor(base), sliceCursor(top), false)
 	for r, ok := merged(); ok; r, ok = merged() {
 		if len(r.Value) > 0 {
-			if err := checkStored(r); err != nil {
-				return err
-			}
 			packer.add(f.packs, r.Key, r.Value)
 		}
 	}
 	packer.Flush(f.packs)
-	f.rows = append(f.rows, top...)
-	return nil
+	for _, r := range top {
+		f.rows = append(f.rows, kv.Row{Key: r.Key}) // Records that compress well may be a thousand times their packs.
+	}
 }
 
 // WriteTo adds the step to w. It leaves the rows of the paths in rewritten,

@@ -1,17 +1,44 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/internal/pack"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A record's stored form is the CID's codec and the record, from which the CID is
 // computed again on reading. A record of a collection that is not mirrored is
 // stored as a zero and its CID, so that the tree can still be checked.
+//
+// A codec may be zero too. If such a record could itself be taken for a CID, it follows escapedZero, which is no codec.
+const escapedZero = 0x80
+
+func isCID(b []byte) bool { return len(b) == len(atp.CID{}) && atp.CID(b).Valid() }
+
+func needsEscape(e atp.Entry) bool { return e.CID.Codec() == 0 && isCID(e.Record) }
+
+// VersionFor returns the cluster version from which a record can be stored.
+func VersionFor(e atp.Entry) int {
+	if needsEscape(e) {
+		return version.Sixth
+	}
+	return version.First
+}
+
+// Unescaped is the other reading of an entry that has only a CID: before there was an escape, those bytes
+// may have been a record. Only a signed tree can tell which reading is right.
+func Unescaped(e atp.Entry) atp.Entry {
+	if e.Record != nil || e.CID.IsZero() {
+		return e
+	}
+	record := bytes.Clone(e.CID[:])
+	return atp.Entry{Path: e.Path, CID: atp.SumCID(0, record), Record: record}
+}
 
 func storedLen(e atp.Entry) int {
 	if e.Record == nil {
@@ -21,32 +48,32 @@ func storedLen(e atp.Entry) int {
 }
 
 func appendStored(dst []byte, e atp.Entry) []byte {
-	if e.Record == nil {
+	switch {
+	case e.Record == nil:
 		return append(append(dst, 0), e.CID[:]...)
+	case needsEscape(e):
+		return append(append(dst, escapedZero), e.Record...)
 	}
 	return append(append(dst, e.CID.Codec()), e.Record...)
 }
 
-// checkStored refuses a value that is not a stored form.
-func checkStored(r kv.Row) error {
-	if len(r.Value) == 0 || r.Value[0] == 0 && len(r.Value) != 1+len(atp.CID{}) {
-		return fmt.Errorf("%w: record %q", ErrCorrupt, r.Key)
+// storedOf reads a stored form, which is never empty. The record is nil if only its CID is kept.
+func storedOf(r kv.Row) Stored {
+	s := Stored{r.Key, r.Value[0], r.Value[1:]}
+	if s.Codec == escapedZero {
+		s.Codec = 0
+	} else if s.Codec == 0 && isCID(s.Record) {
+		s.Record = nil
 	}
-	return nil
+	return s
 }
 
-func entryOf(r kv.Row) (atp.Entry, error) {
-	e := atp.Entry{Path: string(r.Key)}
-	err := checkStored(r)
-	switch {
-	case err != nil:
-	case r.Value[0] == 0:
-		e.CID = atp.CID(r.Value[1:])
-	default:
-		e.Record = r.Value[1:]
-		e.CID = atp.SumCID(r.Value[0], e.Record)
+func entryOf(r kv.Row) atp.Entry {
+	s := storedOf(r)
+	if s.Record == nil {
+		return atp.Entry{Path: string(r.Key), CID: atp.CID(r.Value[1:])}
 	}
-	return e, err
+	return atp.Entry{Path: string(r.Key), CID: atp.SumCID(s.Codec, s.Record), Record: s.Record}
 }
 
 // Packer writes a sorted run of records into a copy.

@@ -51,7 +51,16 @@ func (v View) Record(copyID uint64, path string, pending *Pending) (_ atp.Entry,
 	if err != nil || len(r.Value) == 0 {
 		return atp.Entry{}, err
 	}
-	return entryOf(kv.Row{Key: []byte(path), Value: r.Value})
+	return entryOf(kv.Row{Key: []byte(path), Value: r.Value}), nil
+}
+
+// Signed is Record for a reader who knows which CID it should have. The result may still have another.
+func (v View) Signed(copyID uint64, path string, want atp.CID, pending *Pending) (atp.Entry, error) {
+	e, err := v.Record(copyID, path, pending)
+	if e.CID != want {
+		e = Unescaped(e)
+	}
+	return e, err
 }
 
 // Records reads the paths from lo up to but not including hi, where "" is no
@@ -91,7 +100,7 @@ func entries(rows iter.Seq2[kv.Row, error]) iter.Seq2[atp.Entry, error] {
 		for r, err := range rows {
 			var e atp.Entry
 			if err == nil {
-				e, err = entryOf(r)
+				e = entryOf(r)
 			}
 			if !yield(e, err) || err != nil {
 				return

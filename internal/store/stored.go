@@ -81,9 +81,8 @@ func (c *Copies) Records(copyID uint64, lo, hi string) iter.Seq2[Stored, error] 
 		stopped := false
 		c.eachRow(copyID, lo, hi, func(r kv.Row) bool {
 			if len(r.Value) > 0 {
-				c.rd.err = checkStored(r)
-				stopped = c.rd.err == nil && r.Value[0] != 0 && atp.ValidPath(unsafe.String(unsafe.SliceData(r.Key), len(r.Key))) &&
-					!yield(Stored{r.Key, r.Value[0], r.Value[1:]}, nil)
+				s := storedOf(r)
+				stopped = s.Record != nil && atp.ValidPath(unsafe.String(unsafe.SliceData(r.Key), len(r.Key))) && !yield(s, nil)
 			}
 			return !stopped && c.rd.err == nil
 		})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/internal/pack"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // VersionIn returns the cluster version that a program needs for a batch's rows, by their own looks and by the header.
@@ -21,6 +22,8 @@ func (s Shard) VersionIn(batch []byte) int {
 			return needed
 		} else if kind == pebble.InternalKeyKindSet && bytes.HasPrefix(k, packs) {
 			needed = max(needed, pack.Version(value))
+		} else if kind == pebble.InternalKeyKindSet && bytes.HasPrefix(k, s.Key(kv.TagRow)) && bytes.HasPrefix(value, []byte{escapedZero}) {
+			needed = max(needed, version.Sixth)
 		}
 	}
 }

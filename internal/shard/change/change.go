@@ -20,6 +20,9 @@ import (
 // usualBytes holds the writes of most commits.
 const usualBytes = 512
 
+// AheadBytes is about the most that a change on a repo's queue has in the log, written ahead but not yet applied.
+const AheadBytes = 4 << 20
+
 // Shard is where changes are made.
 type Shard struct {
 	Log   *entry.Log
@@ -65,6 +68,7 @@ type Prepared struct {
 	ids    []uint64
 	marked int           // so many of ids have an intent row
 	ahead  *entry.Ticket // of the last write ahead
+	unseen int           // bytes written ahead since the last wait for the log
 }
 
 // Prepare begins a change on top of base. It must be published or abandoned.
@@ -140,6 +144,11 @@ func (p *Prepared) sendAhead() (err error) {
 		if release, err = p.admit(); err != nil {
 			return err
 		}
+	} else if p.unseen += p.Writes.Len(); p.unseen > AheadBytes {
+		if err := p.shard.Log.Wait(p.ctx, p.ahead); err != nil {
+			return err
+		}
+		p.unseen = p.Writes.Len()
 	}
 	for ; p.marked < len(p.ids); p.marked++ {
 		p.Writes.Intend(p.ids[p.marked])

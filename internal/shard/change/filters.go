@@ -52,6 +52,11 @@ func (s *Shard) Filters() (all []collections.Filter, wanted uint8) {
 // IsWhole reports whether a repo's copy leaves out no collection.
 func (s *Shard) IsWhole(state *actor.State) bool { return len(s.filters.Load().of(state.Filters)) == 0 }
 
+// KeptBy says of each path whether a repo's copy has the record, and not only its CID.
+func (s *Shard) KeptBy(state *actor.State) func(path string) bool {
+	return s.filters.Load().of(state.Filters).has
+}
+
 func (p *Prepared) keep(set actor.Filters) { p.after, p.now = set, p.filters.of(set) }
 
 // KeepWanted is for a change that has all of a repo's records at hand.

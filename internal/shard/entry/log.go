@@ -203,14 +203,30 @@ func (l *Log) Wait(ctx context.Context, t *Ticket) error {
 // Settle waits for all that has been submitted so far.
 func (l *Log) Settle(ctx context.Context) error {
 	l.mu.Lock()
-	var last *Ticket
-	if l.open != nil {
-		last = l.open.ticket
-	} else if n := len(l.inFlight); n > 0 {
-		last = l.inFlight[n-1]
-	}
+	last := l.lastLocked()
 	l.mu.Unlock()
 	return l.Wait(ctx, last)
+}
+
+// AfterAll has fn run once all that has been submitted so far is applied, or the leader has stopped. It must not block.
+func (l *Log) AfterAll(fn func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if last := l.lastLocked(); last != nil {
+		last.finally = append(last.finally, fn)
+	} else {
+		fn()
+	}
+}
+
+// lastLocked returns the newest entry that is not applied, or nil.
+func (l *Log) lastLocked() *Ticket {
+	if l.open != nil {
+		return l.open.ticket
+	} else if n := len(l.inFlight); n > 0 {
+		return l.inFlight[n-1]
+	}
+	return nil
 }
 
 // Note changes the header, which goes out with the next entry.

@@ -8,9 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
@@ -44,53 +42,12 @@ func (j *Job) repair(x *verify.Export, head verify.Commit, state *actor.State) e
 	err := j.goBack(x, head, state)
 	switch stuck, _ := irreparable(err); {
 	case !stuck:
-	case j.shard.RunBulk(j.ctx, j.reprieve(state)) == nil:
+	case j.shard.Reprieve(j.ctx, j.did):
 		return nil
 	case state.Forced && head.Rev > state.Rev:
 		return j.land(x, head)
 	}
 	return err
-}
-
-// reprieve keeps a copy that gives its root after all, since its disk had only failed for a while.
-// It is written anew, as a backup may have saved the old one with holes, and a later one would not send that again.
-func (j *Job) reprieve(state *actor.State) change.Bulk {
-	return j.mending(state, func(p *change.Prepared, base *actor.State) (change.Update, error) {
-		if err := j.shard.View.Check(j.did, base, j.ctx.Err); err != nil {
-			return nil, err
-		}
-		return j.rewrite(p, base, base.Commit, func(fn func(atp.Entry) error) error {
-			for e, err := range j.shard.View.Records(base.Copy, "", "", false) {
-				if err == nil {
-					err = fn(e)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	})
-}
-
-// rewrite replaces a damaged copy with the entries of walk, which must give the held root.
-func (j *Job) rewrite(p *change.Prepared, base *actor.State, commit string, walk func(func(atp.Entry) error) error) (change.Update, error) {
-	var tree verify.RootBuilder
-	copyID := p.NewID()
-	packed, err := p.Pack(copyID, func(fn func(atp.Entry) error) error {
-		return walk(func(e atp.Entry) error { return errors.Join(tree.Add(e.Path, e.CID), fn(e)) })
-	})
-	if err != nil {
-		return nil, err
-	} else if tree.Root() != base.Root {
-		return nil, fmt.Errorf("%w: no records give the tree that was signed", verify.ErrMalformed)
-	}
-	p.Logged = changelog.Repaired(new(change.Describe(app.Status, j.did, base)))
-	return func(r *actor.Repo, w actor.World) {
-		r.Packed(copyID, packed)
-		r.Repaired(w, commit)
-		r.EndFetch()
-	}, p.DeleteCopy(base)
 }
 
 // mending is a change that holds only while the repo is still damaged at the same root.
@@ -168,14 +125,14 @@ func (j *Job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 			}
 			commit = string(head.Block)
 		}
-		return j.rewrite(p, base, commit, func(fn func(atp.Entry) error) error { return s.undone(x, root, undo, base, p.Keeps, fn) })
+		return rewrite(p, j.did, base, commit, func(fn func(atp.Entry) error) error { return s.undone(x, root, undo, base, p.Keeps, fn) })
 	})
 }
 
 // undone passes fn the entries under root with undo applied. A record that the
 // host has replaced comes from our own copy, or with luck from among x's blocks.
 func (s *Shard) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, base *actor.State, keeps func(path string) bool, fn func(atp.Entry) error) error {
-	own := func(path string) (atp.Entry, error) { return s.View.Record(base.Copy, path, nil) } // Its CID is computed from its bytes.
+	own := func(path string) (atp.Entry, error) { return s.View.Signed(base.Copy, path, undo[path], nil) } // Its CID is computed from its bytes.
 	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(undo)), func(path string) bool { return undo[path].IsZero() })
 	notOurs := map[string]atp.Entry{}
 	for _, path := range paths {

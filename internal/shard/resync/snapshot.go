@@ -41,7 +41,7 @@ func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 				small, err = change.Collect(ops)
 			}
 			if err == nil {
-				ops = change.OpsOf(small)
+				ops, err = change.OpsOf(small), p.CheckOps(small)
 			} else if errors.Is(err, change.ErrLarge) {
 				copyID, fresh = p.NewID(), true
 				packed, err = p.Pack(copyID, func(fn func(atp.Entry) error) error { return x.Walk(head.Data, fn) })

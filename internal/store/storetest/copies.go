@@ -40,7 +40,10 @@ func (d *Disk) Path() string {
 // Entry is rich in the text that a pack lifts out, whole, cut short and nested.
 func (d *Disk) Entry(path string) atp.Entry {
 	record := append([]byte{0xa0}, d.Text(40, "bafyrei", "did:plc:", "abcdefgh", "z2345677", "q", "\x00", "B", strings.Repeat("x7", 24))...)
-	e := atp.Entry{Path: path, Record: record, CID: atp.SumCID([]byte{atp.CodecCBOR, atp.CodecRaw}[d.Rand.IntN(2)], record)}
+	if sum := atp.SumCID(atp.CodecCBOR, record); sum[4] < 16 {
+		record = sum[:len(sum)*int(sum[5]%3)/2] // Empty, half a CID, or a whole one.
+	}
+	e := atp.Entry{Path: path, Record: record, CID: atp.SumCID([]byte{atp.CodecCBOR, atp.CodecRaw, 0, 0x7f}[d.Rand.IntN(4)], record)}
 	if d.Rand.IntN(10) == 0 {
 		e.Record = nil
 	}

@@ -4,6 +4,7 @@
 package verifytest
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -63,14 +64,16 @@ func deriveKey(seed []byte) *secec.PrivateKey {
 type Write struct {
 	Path   string
 	Record atp.Record
+	// Codec replaces that of CBOR in the record's CID.
+	Codec *byte
 }
 
 // Put creates or updates a record. Its value is an atp.Record, or anything that Encode takes.
 func Put(path string, value any) Write {
 	if record, ok := value.(atp.Record); ok {
-		return Write{path, record}
+		return Write{Path: path, Record: record}
 	}
-	return Write{path, Encode(value)}
+	return Write{Path: path, Record: Encode(value)}
 }
 
 // Delete removes a record.
@@ -87,7 +90,7 @@ func (r *Repo) Commit(writes ...Write) *Commit {
 		op.Old = r.blocks[op.Prev]
 		switch {
 		case w.Record != nil:
-			op.Action, op.CID = atp.Update, atp.SumCID(atp.CodecCBOR, w.Record)
+			op.Action, op.CID = atp.Update, atp.SumCID(*cmp.Or(w.Codec, new(atp.CodecCBOR)), w.Record)
 			if op.Prev.IsZero() {
 				op.Action = atp.Create
 			}
