@@ -43,10 +43,7 @@ func (n *Node) registerOrdering() ordering {
 
 // Track adds repos to the mirror. Repeats are harmless.
 func (n *Node) Track(ctx context.Context, dids []string) error {
-	if err := n.beforeLifting(ctx, dids); err != nil {
-		return err
-	}
-	return n.order(ctx, shard.Track, dids)
+	return n.liftingOrder(ctx, shard.Track, dids)
 }
 
 // Untrack deletes repos from the mirror and ignores them until Track. Apps get

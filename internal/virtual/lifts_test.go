@@ -58,7 +58,7 @@ func liftsWithoutTheStore(a *archived) {
 	for _, err := range lift() {
 		require.ErrorIs(t, err, backup.ErrNotListed)
 	}
-	require.NoError(t, n.Track(a.ctx, append(a.did(0), list.Untracked...)))
+	require.ErrorIs(t, n.Track(a.ctx, append(a.did(0), list.Untracked...)), backup.ErrNotListed)
 	a.bucket.Before(nil)
 	time.Sleep(12 * time.Second)
 	require.Zero(t, a.exclusions().Len())

@@ -1,0 +1,48 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/testenv"
+)
+
+func TestARestoreKeepsAnAccountThatWasTrackedAgain(t *testing.T) { playSeeds(t, "TestRetrackChild", 1) }
+
+func TestRetrackChild(t *testing.T) {
+	withBucket(t, func(a *archived) {
+		a.beginWithOneUntracked()
+		require.NoError(a.t, a.nodes[0].Track(a.ctx, a.did(0)))
+		a.save()
+		a.killAll()
+		a.found(folder)
+		require.Empty(a.t, a.exclusions().Untracked)
+	})
+}
+
+func TestARestoreKeepsALiftingThatCameAfterTheBackup(t *testing.T) {
+	playSeeds(t, "TestLateLiftingChild", 1)
+}
+
+func TestLateLiftingChild(t *testing.T) {
+	withBucket(t, func(a *archived) {
+		a.beginWithOneUntracked()
+		a.save()
+		require.NoError(a.t, a.nodes[0].Track(a.ctx, a.did(0)))
+		a.killAll()
+		a.found(folder)
+		untracked := a.exclusions().Untracked
+		testenv.ExpectFailure(a.t, func(t assert.TestingT) { assert.Empty(t, untracked) })
+	})
+}
+
+func (a *archived) beginWithOneUntracked() {
+	a.size, a.cfg.Shards, a.cfg.Backups.To, a.cfg.Backups.Every = 1, 2, folder, time.Hour
+	a.found("")
+	a.commit(0, time.Minute)
+	a.save()
+	require.NoError(a.t, a.nodes[0].Untrack(a.ctx, a.did(0)))
+}
