@@ -40,9 +40,11 @@ func TestLateLiftingChild(t *testing.T) {
 }
 
 func (a *archived) beginWithOneUntracked() {
-	a.size, a.cfg.Shards, a.cfg.Backups.To, a.cfg.Backups.Every = 1, 2, folder, time.Hour
+	a.cfg.Shards, a.cfg.Backups.To, a.cfg.Backups.Every = 2, folder, time.Hour
 	a.found("")
 	a.commit(0, time.Minute)
+	a.awaitBalance()
+	a.within(2*time.Minute, "the first round of lists", func() bool { return len(a.keys("listed/")) > 0 })
 	a.save()
 	require.NoError(a.t, a.nodes[0].Untrack(a.ctx, a.did(0)))
 }
