@@ -75,3 +75,13 @@ The model lost a write within 4,079 states: B proposes the demotion and a write 
 The second guess was that a leader's record of what a follower has applied shows that it is back. It was from before the absence, so a node that was still hearing got its vote, and then waited for a dead one.
 
 `TestFaultsWhileAVoterIsAway` tells six such stories on the real replicas, four of them with old disks. `virtual.TestZoneSeeds` restarts, rolls back and wipes whole nodes while a zone is out.
+
+## Five copies
+
+Five voters at first shrank to three, which [lost confirmed writes with one zone](bugs/five-copies-write-on-two.md). Only the last of these was built.
+
+| With two of five away | Why not |
+|---|---|
+| Three voters, and a leader that holds each commit until three disks have it | Restarts stay free. But after one more lost disk, the entry that adds its successor waits behind writes that can never commit. |
+| Four voters, and a restart that hears only the two present | Any two quorums of four share two nodes, so one old disk is covered. Two are not, and today's rule covers them. |
+| **Five voters** | Chosen. A restart waits for one of the absent. |

@@ -1,13 +1,15 @@
 package cluster
 
-// A disk that was copied while its node was alone believes that it still is, and would serve its old data.
-// Only the node's settings can show otherwise: they name peers that the disk has never met. Such a node
-// serves nothing until one of them has answered, as a member or as an empty node.
+// A disk that was copied while its node was a group's only voter believes that it still is, and would serve its old data.
+// Only the node's settings can show otherwise: they name peers that the disk has never met. Such a replica
+// serves nothing until a peer has answered, as a member or as an empty node.
 
 import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/larkfeed/atmirror/internal/replica"
 )
 
 // noteStrangers takes the greetings of a start.
@@ -15,15 +17,17 @@ func (c *Cluster) noteStrangers(greetings []greeting) {
 	l := c.view.Load()
 	var strangers []string
 	for _, g := range greetings {
-		if len(l.Nodes) == 1 && g.at != c.addr && g.Boot != c.boot && g.at != l.Nodes[0].Addr && !slices.Contains(l.Barred, g.at) {
+		met := slices.Contains(l.Barred, g.at) || slices.ContainsFunc(l.Nodes, func(m member) bool { return m.Addr == g.at })
+		if !met && g.at != c.addr && g.Boot != c.boot {
 			strangers = append(strangers, g.at)
 		}
 	}
 	if len(strangers) > 0 {
 		c.strangers.Store(&strangers)
 	}
-	if c.meetStrangers(greetings); c.mayHaveGrown() {
-		c.log.Warn("nothing is served yet", "because", c.whyNotAlone())
+	c.meetStrangers(greetings)
+	if err := c.whyNotAlone(); err != nil {
+		c.log.Warn("nothing is served yet", "because", err)
 	}
 }
 
@@ -41,7 +45,7 @@ func (c *Cluster) mayHaveGrown() bool { return c.strangers.Load() != nil }
 // whyNotAlone is nil unless the node waits for a stranger.
 func (c *Cluster) whyNotAlone() error {
 	strangers := c.strangers.Load()
-	if strangers == nil {
+	if strangers == nil || !slices.ContainsFunc(c.host.Statuses(), func(s replica.Status) bool { return slices.Equal(s.Voters, []uint64{uint64(c.id)}) }) {
 		return nil
 	}
 	return fmt.Errorf("%s was alone when its disk was last written, but --join names %s, so the disk may be an old copy: "+

@@ -131,3 +131,45 @@ func TestADrainedNodeDoesNotGiveUpItsDisk(t *testing.T) {
 	require.NoError(t, admin.Resume(s.Context(), n.Addr))
 	require.NoError(t, cluster.GiveUpDisk(s.Context(), cfg, "/data/store"))
 }
+
+// rolledBackToSoleVoter shrinks three nodes to one voter, copies its disk, and lets grow bring two more.
+// Then all three stop, and the first starts on the copy.
+func rolledBackToSoleVoter(t *testing.T, grow func(s *store) []*clustertest.Node) (*store, []*clustertest.Node) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 2, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.DeadAfter = 2 * time.Second }})
+	first := s.Nodes[0]
+	s.Nodes[2].Wipe()
+	s.Await("the verdict", func(status cluster.Status) bool { return nodeStatus(status, s.Nodes[2]).State == "dead" })
+	require.NoError(t, first.Remove(s.Context(), s.Nodes[1].Addr))
+	s.Nodes[1].Wipe()
+	first.Stop()
+	old := first.CopyDisk()
+	first.Start()
+	require.NoError(t, first.Remove(s.Context(), s.Nodes[2].Addr))
+	later := grow(s)
+	for _, n := range later {
+		n.Start()
+	}
+	s.Await("three replicas", func(s cluster.Status) bool { return s.Balanced && len(s.Nodes) == 3 })
+	s.write(0, 10)
+	for _, n := range s.Nodes {
+		n.Kill()
+	}
+	first.FS = old
+	first.Start()
+	return s, later
+}
+
+func TestADiskFromWhenTheOnlyOtherMemberWasDead(t *testing.T) {
+	s, later := rolledBackToSoleVoter(t, func(s *store) []*clustertest.Node {
+		defer s.ListAll()
+		return []*clustertest.Node{s.Add(), s.Add()}
+	})
+	s.requireNoWrite(0)
+	require.ErrorContains(t, s.Nodes[0].CanServe(), "the disk may be an old copy")
+	for _, n := range later {
+		n.Start()
+	}
+	s.AwaitBalance()
+	s.requireAll(0)
+}

@@ -164,7 +164,7 @@ func oneIf(b bool) int {
 // and its replicas, but for the one that is to go, are up or given up on.
 func (pl *planner) calm(slot int, going NodeID) bool {
 	return pl.still(slot) && slices.Equal(pl.place[slot], pl.Place[slot]) &&
-		!slices.ContainsFunc(pl.place[slot], func(id NodeID) bool { return id != going && !pl.up(id) && (going == 0 || !pl.dead(id)) })
+		!slices.ContainsFunc(pl.place[slot], func(id NodeID) bool { return id != going && !pl.up(id) && (going == 0 || !pl.dead(id) && !pl.lost(id)) })
 }
 
 // candidate is the node that should take slot in place of from, or 0: of those with room, the emptiest in the zones that

@@ -75,7 +75,7 @@ func (c *Cluster) stayInTouch() {
 		v := c.view.Load()
 		me := v.member(c.id)
 		misplaced := me == nil || me.Addr != c.addr
-		if misplaced || !within(&c.briefed, lonelyAfter) {
+		if misplaced || c.mayHaveGrown() || !within(&c.briefed, lonelyAfter) {
 			if err := c.greetAgain(misplaced); err != nil && time.Since(logged) > time.Minute && c.Err() == nil {
 				logged = time.Now()
 				c.log.Warn("out of touch with the cluster", "err", err)

@@ -92,12 +92,7 @@ func (p *picture) status() Status {
 		problem("the membership group has no leader, so no node can join and nothing is rebalanced")
 	}
 
-	staying := 0
-	for _, m := range p.Nodes {
-		if !m.Leaving && (m.Addr != "" || !m.Dead) {
-			staying++
-		}
-	}
+	staying := p.staying()
 	leads, held := map[NodeID]int{}, map[NodeID]int{}
 	var leaderless, short, moving int
 	for slot, g := range p.groups {

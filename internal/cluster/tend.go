@@ -138,7 +138,7 @@ func nextStep(l *layout, g *ledGroup) step {
 	for _, id := range g.Voters {
 		switch {
 		case l.dead(id) && wanted(id):
-			waiting = true // for the controller to agree that it lives, or this leader that it does not
+			waiting = waiting || slices.Contains(g.Live, id) // for the controller to agree that it lives, or this leader that it does not
 		case !wanted(id) && id != g.Leader && (surplus == 0 || !slices.Contains(g.Live, id)):
 			surplus = id
 		}
@@ -180,8 +180,8 @@ func nextStep(l *layout, g *ledGroup) step {
 		return step{kind: stepDone}
 	case away || heir == 0 || !sound && (surplus == 0 || slices.Contains(g.Live, surplus)):
 		return step{kind: stepWait}
-	case surplus != 0 && len(g.Voters) == 2 && l.copies(g.Slot, 2) > 1 && (l.member(surplus) == nil || !l.leaving(surplus)):
-		return step{kind: stepWait} // Only an operator's removal leaves one voter.
+	case surplus != 0 && len(g.Voters) <= l.fewestVoters(g.Slot) && l.copies(g.Slot, 2) > 1 && (l.member(surplus) == nil || !l.leaving(surplus)):
+		return step{kind: stepWait} // Only an operator's removal leaves fewer.
 	case surplus != 0:
 		fewer := len(slices.DeleteFunc(slices.Clone(want), l.dead)) < l.Replicas
 		return step{kind: stepRemove, node: surplus, unreplaced: fewer && slices.Contains(g.Live, surplus)}
@@ -189,19 +189,34 @@ func nextStep(l *layout, g *ledGroup) step {
 	return step{kind: stepTransfer, node: heir}
 }
 
+// fewestVoters is the smallest number of voters whose majority is also one of the group's copies.
+// No automatic step goes below it.
+func (l *layout) fewestVoters(slot int) int {
+	return max(2, min(l.Replicas, l.copies(slot, l.staying()))/2*2)
+}
+
+// staying counts the members, up or not, that the operator has neither removed nor replaced.
+func (l *layout) staying() (nodes int) {
+	for _, m := range l.Nodes {
+		nodes += oneIf(!m.Leaving && (m.Addr != "" || !m.Dead))
+	}
+	return nodes
+}
+
 // followPresence takes a vote from a node that has gone, or gives it back.
 //
 // A restarted replica must hear every other voter, unless the rest are a quorum without it. So where they
-// would not be, a node that is away becomes a learner. Two voters always remain, and every write then needs
-// both, as it did already. journal/absent-votes.md has the argument and the price.
+// would not be, a node that is away becomes a learner, provided that those present are enough voters by
+// themselves. So three become two, but five never become three. journal/absent-votes.md has the argument and the price.
 func followPresence(l *layout, g *ledGroup) step {
 	away := func(id NodeID) bool { return slices.Contains(g.Away, id) }
-	present := len(slices.DeleteFunc(slices.Clone(g.Voters), away))
+	present, fewest := len(slices.DeleteFunc(slices.Clone(g.Voters), away)), l.fewestVoters(g.Slot)
 	for _, id := range g.Voters {
 		switch dead := l.dead(id) && !slices.Contains(g.Live, id); {
-		case len(g.Voters) <= 2:
+		case len(g.Voters) <= fewest:
 		case dead && !slices.Contains(l.Place[g.Slot], id):
 			return step{kind: stepRemove, node: id}
+		case present < fewest: // A restart would wait all the same, and any of the absent may be the first to return.
 		case dead, away(id) && !canSpareOne(present, len(g.Voters)):
 			return step{kind: stepDemote, node: id}
 		}

@@ -31,7 +31,9 @@ func TestVotesLeaveANodeThatIsAwayAndReturnWithIt(t *testing.T) {
 				}
 				m.rounds(30)
 				for _, g := range m.groups {
-					require.True(t, m.good(g) == len(g.Voters) || canSpareOne(m.good(g), len(g.Voters)), "a restart would wait: %+v", g)
+					require.Greater(t, len(g.Voters)/2+1, replicas/2, "a write would rest on a minority of the copies: %+v", g)
+					bareMajority := replicas == 5 && m.good(g) == 3
+					require.True(t, bareMajority || m.good(g) == len(g.Voters) || canSpareOne(m.good(g), len(g.Voters)), "a restart would wait: %+v", g)
 				}
 				clear(m.down)
 				require.True(t, m.settle().Balanced)
@@ -68,4 +70,33 @@ func TestASoleVoterHearsEveryMemberThatMayHaveGotItsShardSince(t *testing.T) {
 	c := New(Config{})
 	c.publish(m.layout)
 	require.Equal(t, []uint64{1, 2}, c.placed(0))
+}
+
+func TestNoLossOfNodesLeavesAWriteOnAMinorityOfTheCopies(t *testing.T) {
+	for seed := range uint64(90) {
+		replicas, spare := []int{4, 5, 7}[seed%3], int(seed/3%3)
+		m := newModel(t, seed, replicas+spare, 4, replicas)
+		m.patient = seed%5 == 0
+		for _, i := range m.rng.Perm(replicas + spare)[:min(2, (replicas-1)/2)] {
+			n := m.layout.Nodes[i]
+			if m.down[n.ID] = true; m.rng.IntN(3) == 0 {
+				m.join(n.Addr)
+			}
+		}
+		for range 60 {
+			m.round()
+			for _, g := range m.groups[:m.layout.Shards] {
+				require.Greater(t, len(g.Voters)/2+1, replicas/2, "seed %d: %+v", seed, g)
+			}
+		}
+		for _, g := range m.groups[:m.layout.Shards] {
+			require.True(t, m.patient || m.good(g) == min(replicas, len(m.picture().reports)), "seed %d: not rebuilt: %+v", seed, g)
+		}
+		for _, n := range m.layout.Nodes {
+			if m.down[n.ID] {
+				m.apply(change{Kind: changeRemove, Node: n.ID})
+			}
+		}
+		require.True(t, m.settle().Balanced, "seed %d", seed)
+	}
 }

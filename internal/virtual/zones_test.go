@@ -14,6 +14,7 @@ func TestZoneChild(t *testing.T) { playPlan(t, drawZoneOutage) }
 
 // drawZoneOutage takes zone a away, and from 15 s later harms the other nodes one at a time.
 // The mirror must converge after each, while the zone is still out and with no operator.
+// Five copies are then down to a bare majority, and must converge once the zone is back.
 func drawZoneOutage(seed uint64) Plan {
 	p, d := Draw(seed), dice{rand.New(rand.NewPCG(seed, 34))}
 	s := &p.Scenario
@@ -23,12 +24,18 @@ func drawZoneOutage(seed uint64) Plan {
 	}
 	s.Network.Faults = nil
 	s.Steps = []scenario.Step{{Do: "converge"}, {Do: "await-ready"}, {Do: "await-balanced"}, {Do: "play"}}
-	s.Steps = append(s.Steps, scenario.Step{Do: oneOf(d, "kill", "power-cut", "stop"), Zone: "a", After: d.upTo(3 * second)}, scenario.Step{Do: "wait", For: 15 * second})
+	outage := []scenario.Step{{Do: oneOf(d, "kill", "power-cut", "stop"), Zone: "a", After: d.upTo(3 * second)}, {Do: "wait", For: 15 * second}}
+	s.Steps = append(s.Steps, outage...)
 	for range 1 + d.IntN(3) {
 		node := oneOf(d, []int{1, 2, 4, 5}[:s.Cluster.Nodes*2/3]...)
 		s.Steps = append(s.Steps,
 			scenario.Step{Do: oneOf(d, "kill", "power-cut", "stop", "old-disk", "old-disk", "wipe"), Node: strconv.Itoa(node), For: d.upTo(oneOf(d, 2*second, 12*second))},
-			scenario.Step{Do: "wait", For: 15 * second}, scenario.Step{Do: "await-ready"})
+			scenario.Step{Do: "wait", For: 15 * second})
+		if p.Machines.Replicas == 5 {
+			s.Steps = append(s.Steps, scenario.Step{Do: "start", Zone: "a"}, scenario.Step{Do: "await-ready"}, scenario.Step{Do: "await-balanced"})
+			s.Steps = append(s.Steps, outage...)
+		}
+		s.Steps = append(s.Steps, scenario.Step{Do: "await-ready"})
 	}
 	s.Steps = append(s.Steps, scenario.Step{Do: "stop-traffic"}, scenario.Step{Do: "converge"},
 		scenario.Step{Do: "start", Zone: "a"}, scenario.Step{Do: "await-ready"}, scenario.Step{Do: "await-balanced"},

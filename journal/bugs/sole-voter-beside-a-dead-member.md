@@ -1,0 +1,14 @@
+# An old disk served alone if its layout had a dead member
+
+**Found by** an independent, model-run test of replication (quorum-2).
+
+**How it showed.** A disk was copied while its node was the only voter and another member was dead. The cluster grew at new addresses, lost power, and that node started first on the copy.
+It served an erased account and confirmed a `hide` that was then lost, although `--join` named the new peers.
+
+**Cause.** The wait for peers that the disk has never met applied only to a layout of one row.
+
+**Fix.** It applies to every replica that is its group's only voter, whatever else the layout lists. The node greets until one answers.
+
+**Cost.** Such a node waits for a peer or `trust-disk` if `--join` names a machine that is yet to be started, as a lone one did already.
+
+**Test.** `cluster.TestADiskFromWhenTheOnlyOtherMemberWasDead`.
