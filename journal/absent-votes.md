@@ -85,3 +85,13 @@ Five voters at first shrank to three, which [lost confirmed writes with one zone
 | Three voters, and a leader that holds each commit until three disks have it | Restarts stay free. But after one more lost disk, the entry that adds its successor waits behind writes that can never commit. |
 | Four voters, and a restart that hears only the two present | Any two quorums of four share two nodes, so one old disk is covered. Two are not, and today's rule covers them. |
 | **Five voters** | Chosen. A restart waits for one of the absent. |
+
+## Why the third node's return still does not help (K120)
+
+This is an argument, and the model does not check it yet. Suppose that A and B are the voters, and that A may go on with C once B is silent. C could see to it that only one of the two ever does. That is not enough:
+
+1. B is cut off. A and C go on, and confirm a write.
+2. A restarts on a disk from before that. C is out of reach, and B is back.
+
+A and B now hold and hear just what they would after a plain restart of A while C is away. If they go on, one old disk has lost a write. If they wait, so does every such restart.
+A refused connection does not prove that B has ended, since a firewall or a proxy gives the same. A lease on B's word would trust a clock, and make a slow reboot wait.

@@ -173,3 +173,15 @@ func TestADiskFromWhenTheOnlyOtherMemberWasDead(t *testing.T) {
 	s.AwaitBalance()
 	s.requireAll(0)
 }
+
+// See journal/bugs/sole-voter-beside-a-dead-member.md.
+func TestADiskFromBeforeGrowthAtTheSameAddresses(t *testing.T) {
+	s, _ := rolledBackToSoleVoter(t, func(s *store) []*clustertest.Node {
+		for _, n := range s.Nodes[1:] {
+			require.NoError(t, s.Nodes[0].Resume(s.Context(), n.Addr))
+		}
+		return s.Nodes[1:]
+	})
+	err := s.put(s.Context(), 0)
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err, "the old disk has acknowledged a write by itself") })
+}

@@ -12,3 +12,9 @@ It served an erased account and confirmed a `hide` that was then lost, although 
 **Cost.** Such a node waits for a peer or `trust-disk` if `--join` names a machine that is yet to be started, as a lone one did already.
 
 **Test.** `cluster.TestADiskFromWhenTheOnlyOtherMemberWasDead`.
+
+## Open: growth at addresses that the disk knows (K160)
+
+A cluster shrinks to one voter, whose disk is copied. It grows again at the addresses of its dead or removed members, and the copy then starts alone.
+Its disk, its flags and the silence that it meets are those of a plain restart just after the shrinking, which must go on (history-4). So either both wait or neither does, and for now neither does.
+`cluster.TestADiskFromBeforeGrowthAtTheSameAddresses` shows it, and is expected to fail.
