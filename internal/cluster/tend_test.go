@@ -32,7 +32,7 @@ func TestVotesLeaveANodeThatIsAwayAndReturnWithIt(t *testing.T) {
 				m.rounds(30)
 				for _, g := range m.groups {
 					require.Greater(t, len(g.Voters)/2+1, replicas/2, "a write would rest on a minority of the copies: %+v", g)
-					bareMajority := replicas == 5 && m.good(g) == 3
+					bareMajority := replicas == 5 && m.good(g) == 3 && len(g.Voters) == 5
 					require.True(t, bareMajority || m.good(g) == len(g.Voters) || canSpareOne(m.good(g), len(g.Voters)), "a restart would wait: %+v", g)
 				}
 				clear(m.down)

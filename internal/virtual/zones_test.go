@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -15,6 +16,7 @@ func TestZoneChild(t *testing.T) { playPlan(t, drawZoneOutage) }
 // drawZoneOutage takes zone a away, and from 15 s later harms the other nodes one at a time.
 // The mirror must converge after each, while the zone is still out and with no operator.
 // Five copies are then down to a bare majority, and must converge once the zone is back.
+// They get each harm again with only one node out, which they must ride out.
 func drawZoneOutage(seed uint64) Plan {
 	p, d := Draw(seed), dice{rand.New(rand.NewPCG(seed, 34))}
 	s := &p.Scenario
@@ -28,12 +30,15 @@ func drawZoneOutage(seed uint64) Plan {
 	s.Steps = append(s.Steps, outage...)
 	for range 1 + d.IntN(3) {
 		node := oneOf(d, []int{1, 2, 4, 5}[:s.Cluster.Nodes*2/3]...)
-		s.Steps = append(s.Steps,
-			scenario.Step{Do: oneOf(d, "kill", "power-cut", "stop", "old-disk", "old-disk", "wipe"), Node: strconv.Itoa(node), For: d.upTo(oneOf(d, 2*second, 12*second))},
-			scenario.Step{Do: "wait", For: 15 * second})
+		harm := []scenario.Step{
+			{Do: oneOf(d, "kill", "power-cut", "stop", "old-disk", "old-disk", "wipe"), Node: strconv.Itoa(node), For: d.upTo(oneOf(d, 2*second, 12*second))},
+			{Do: "wait", For: 15 * second},
+		}
+		s.Steps = append(s.Steps, harm...)
 		if p.Machines.Replicas == 5 {
-			s.Steps = append(s.Steps, scenario.Step{Do: "start", Zone: "a"}, scenario.Step{Do: "await-ready"}, scenario.Step{Do: "await-balanced"})
-			s.Steps = append(s.Steps, outage...)
+			whole := []scenario.Step{{Do: "await-ready"}, {Do: "await-balanced"}}
+			s.Steps = slices.Concat(s.Steps, []scenario.Step{{Do: "start", Zone: "a"}}, whole,
+				[]scenario.Step{{Do: outage[0].Do, Node: "0"}, outage[1]}, harm, []scenario.Step{{Do: "await-ready"}, {Do: "start", Node: "0"}}, whole, outage)
 		}
 		s.Steps = append(s.Steps, scenario.Step{Do: "await-ready"})
 	}
