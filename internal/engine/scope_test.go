@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -20,6 +19,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // rewrite stops the node and changes what its shards hold, as another version might have left it.
@@ -96,10 +96,7 @@ func TestAChosenMirrorWidensOnlyWhenAsked(t *testing.T) {
 }
 
 func freeAddress(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer l.Close()
-	return l.Addr().String()
+	return fmt.Sprint("127.0.0.1:", testenv.FreePorts(t, 1))
 }
 
 // joinable makes a world's node a cluster of one.

@@ -75,7 +75,8 @@ func reserve(t testing.TB, port int) bool {
 	if err != nil {
 		return false
 	}
-	t.Cleanup(func() { lock.Close() })
+	// Cleanups that were registered earlier run later, and what they stop may call the port until then.
+	t.Cleanup(func() { time.AfterFunc(Patience, func() { lock.Close() }) })
 	l, err := net.Listen("tcp", addr)
 	return err == nil && l.Close() == nil
 }

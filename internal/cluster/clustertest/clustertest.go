@@ -74,7 +74,9 @@ func New(t testing.TB, opts Options) *Net {
 		n.join = append(n.join, n.Add().Addr)
 	}
 	t.Cleanup(func() {
-		n.each(func(node *Node) error { node.Kill(); return node.port.socket.Close() })
+		// Another test may get a port as soon as it is closed, so no node may still call it.
+		n.each(func(node *Node) error { node.Kill(); return nil })
+		n.each(func(node *Node) error { return node.port.socket.Close() })
 	})
 	return n
 }
