@@ -109,3 +109,23 @@ func TestTheLastZoneAndOneThatReturnsOutliveTheThird(t *testing.T) {
 	s.AwaitBalance()
 	s.requireAll(0, 2, 4)
 }
+
+// The two that return cannot show that they have not forgotten writes which they shared only with the lost disk.
+func TestFiveCopiesLoseADiskWhileTwoAreDown(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 5, Shards: 2, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Replicas = 5 }})
+	s.Nodes[3].Kill()
+	s.Nodes[4].Kill()
+	s.write(0, 10)
+	s.Nodes[2].Wipe()
+	s.Nodes[3].Start()
+	s.Nodes[4].Start()
+	s.Await("the cure to be named", func(status cluster.Status) bool {
+		return slices.Contains(status.Problems, s.Nodes[3].Addr+" has restarted, and does not vote until it hears from "+s.Nodes[2].Addr+", or is told to trust its disk")
+	})
+	_, err := s.Nodes[0].TrustDisks(s.Context())
+	require.NoError(t, err)
+	s.Nodes[2].Start()
+	s.AwaitBalance()
+	s.requireAll(0, 2, 4)
+}

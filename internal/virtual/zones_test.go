@@ -34,7 +34,10 @@ func drawZoneOutage(seed uint64) Plan {
 			{Do: oneOf(d, "kill", "power-cut", "stop", "old-disk", "old-disk", "wipe"), Node: strconv.Itoa(node), For: d.upTo(oneOf(d, 2*second, 12*second))},
 			{Do: "wait", For: 15 * second},
 		}
-		s.Steps = append(s.Steps, harm...)
+		// That would take trust-disk: see cluster.TestFiveCopiesLoseADiskWhileTwoAreDown.
+		if p.Machines.Replicas != 5 || harm[0].Do != "wipe" {
+			s.Steps = append(s.Steps, harm...)
+		}
 		if p.Machines.Replicas == 5 {
 			whole := []scenario.Step{{Do: "await-ready"}, {Do: "await-balanced"}}
 			s.Steps = slices.Concat(s.Steps, []scenario.Step{{Do: "start", Zone: "a"}}, whole,
