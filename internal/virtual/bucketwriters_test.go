@@ -76,6 +76,7 @@ func salvagesEndTogether(a *archived) {
 		older()
 	})
 	newer()
+	time.Sleep(time.Second)
 	a.killAll()
 	require.Equal(a.t, want, a.found(folder))
 }
