@@ -96,5 +96,5 @@ func TestPageSaysWhereItsListsStop(t *testing.T) {
 	b.Enter("#query", p.URI+"/")
 	b.Await(shows("view", "hello") + " && " + shows("view", "Likes 2,228"))
 	b.Eval(`history.replaceState({shown: 1000}, ""); dispatchEvent(new HashChangeEvent("hashchange")); ""`)
-	b.Await(shows("view", "stops after the newest 1,000"))
+	b.Await(shows("view", "stops after the newest 1,000, of which 999 are repeats"))
 }

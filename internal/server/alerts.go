@@ -141,6 +141,10 @@ var rules = []struct {
 		if h, r := s.Hosts, s.Repos; h != nil && r != nil {
 			stranded := min(h.Stranded, r.Pending+r.Failing)
 			raise(100*stranded > r.Known, "%d of %d hosts are unreachable, so about %d repos cannot be loaded", h.Unreachable, h.Total, stranded)
+			for _, host := range h.Hosts {
+				raise(r.Kept.ToFetch > 0 && host.State == "unreachable" && host.Mirrored.Synchronized+host.Mirrored.Behind > 0,
+					"%s is unreachable, so the added collections cannot be fetched from it", host.Host)
+			}
 		}
 	}},
 	{"ReposParked", Warning, func(s *Status, raise raiser) {

@@ -40,5 +40,12 @@ func TestThePageSaysWhenTheMirrorIsStale(t *testing.T) {
 	require.Equal(t, "away", b.Eval("document.querySelector('#consumers .pill.warn').innerText"))
 	status.Store(&server.Status{Alerts: []server.Alert{{Name: "RelaySilent", Severity: server.Warning}}})
 	b.Await(shows("live", "not live") + " && " + shows("health", "has warnings"))
+	live := server.Staleness{Live: true}
+	for _, stopped := range []*server.Status{{Alerts: []server.Alert{}}, {Alerts: []server.Alert{{Name: "Unavailable"}}, Staleness: live}} {
+		status.Store(&server.Status{Alerts: []server.Alert{}, Staleness: live})
+		b.Await(shows("live", "● live"))
+		status.Store(stopped)
+		b.Await(shows("live", "not live"))
+	}
 	require.Empty(t, b.Console())
 }

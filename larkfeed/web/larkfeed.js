@@ -16,6 +16,7 @@ const pageSize = 25;
 const maxResults = 1000;
 /** How many short pages are fetched to fill the list. */
 const maxPages = 5;
+const noPostsKept = "This mirror keeps no posts.";
 const beingRanked = "The ranking is still being made.";
 
 /**
@@ -181,11 +182,12 @@ async function fetchList(path, params, field, at) {
  * @param {Visit} at
  * @param {number} listed
  * @param {string | undefined} cursor
+ * @param {number} [visible] how many of those listed are on show
  * @returns {Child}
  */
-function moreButton(at, listed, cursor) {
+function moreButton(at, listed, cursor, visible = listed) {
   if (!cursor || !listed) return false;
-  if (listed < at.shown || at.shown >= maxResults) return el("div.more", note(`The list stops after the newest ${number(listed)}. There may be more.`));
+  if (listed < at.shown || at.shown >= maxResults) return el("div.more", note(`The list stops after the newest ${number(listed)}${visible < listed ? `, of which ${number(listed - visible)} are repeats` : ""}. There may be more.`));
   return el("div.more", button("Show more", () => {
     visit = { ...at, shown: at.shown + pageSize };
     showSoon();
@@ -200,7 +202,8 @@ function moreButton(at, listed, cursor) {
 async function searchView(q, at) {
   /** @type {{posts: Post[], cursor?: string}} */
   const found = await fetchList("/larkfeed/search", { q }, "posts", at);
-  const empty = found.cursor ? "No recent post has all of this." : "No post has all of this.";
+  const keepsNone = !found.posts.length && (await api("/larkfeed/counts", { collections: [totals.posts] })).collections[totals.posts] === null;
+  const empty = keepsNone ? noPostsKept : found.cursor ? "No recent post has all of this." : "No post has all of this.";
   return [
     el("h2", `Posts with “${q}”`),
     found.posts.length > 0 && el("div.newer", button("Show newer posts", revisit)),
@@ -232,7 +235,7 @@ async function reactionsView(uri, kind, at) {
     el("nav", ...tabs),
     cards.length > 0 ? el("div.newer", button("Show newer reactions", revisit)) : note(partial ? "None that this mirror keeps." : "Nobody yet."),
     ...cards,
-    moreButton(at, found.reactions.length, found.cursor),
+    moreButton(at, found.reactions.length, found.cursor, cards.length),
   ];
 }
 
@@ -252,7 +255,7 @@ async function accountView(name) {
     el("p.text", a.description),
     el("div.reactions.muted", tally("followers", a.followers), tally("records", a.records), link(`/status/${place("repo", did)}`, "Sync state"))));
   const more = a.morePosts && el("div.more", note(`The list stops after the newest ${number(a.posts?.length ?? 0)} posts.`));
-  return [profile, ...(await postList(a.posts ?? [], a.posts ? "No posts." : "This mirror keeps no posts.")), more];
+  return [profile, ...(await postList(a.posts ?? [], a.posts ? "No posts." : noPostsKept)), more];
 }
 
 /**
@@ -323,7 +326,7 @@ async function showFreshness() {
   fill("exactness", changing ? "The mirror is changing which collections it keeps, so counts and lists are incomplete."
     : loading ? `The mirror is still loading: these counts are of ${loaded}.`
     : unloaded ? `The mirror has been able to load ${loaded}. These counts are exact for those.`
-    : "Every count is exact, and comes from records whose signatures the mirror has checked.",
+    : `Every count is exact for the ${number(known)} accounts that the mirror holds, and comes from records whose signatures it has checked.`,
   overdue > 0 && ` The latest activity of ${number(overdue)} of the accounts is missing, by up to ${duration(behind)}.`,
   dropped && ` No relay carries ${dropped[0]}${dropped.length > 1 ? " and some other hosts" : ""} just now, so accounts there may be late.`);
   return [changing ? "changing collections" : loading && "still loading", !live && "not live"].filter(Boolean).join(", ");

@@ -11,10 +11,10 @@ import { chart } from "./chart.js";
  * @typedef {{total: number, listing: number, unreachable: number, hosts: Host[], cursor?: string, repairing?: boolean}} Hosts
  * @typedef {{name: string, state: string, error?: string, leads: number, replicas: number}} Member
  * @typedef {{shard: number, leader?: string, wanted: string[], voters?: string[], behind?: string[]}} Shard
- * @typedef {{backfill_paused?: string, pace: {late_s: number, share_cores: number, used_cores: number, overloaded?: boolean}, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
+ * @typedef {{backfill_paused?: string, pace: {late_s: number, share_cores: number, used_cores: number, overloaded?: boolean}, fetch_failures: number, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
  * @typedef {{name: string, backlog_bytes: number, behind_seconds: number, connections?: Record<string, number>, state: string, log_used: number, detail: string, collections?: string[]}} Consumer
  * @typedef {{collections?: string[], changing: boolean, checked: number, to_fetch: number, waiting_for?: string}} Kept
- * @typedef {{active: number, behind: number, waiting_commits: number, overdue: number, oldest_s: number, why?: string, dropped_hosts: {summary?: string}}} Staleness
+ * @typedef {{live: boolean, active: number, behind: number, waiting_commits: number, overdue: number, oldest_s: number, why?: string, dropped_hosts: {summary?: string}}} Staleness
  * @typedef {{name: string, severity: string, message: string}} Alert
  * @typedef {{alerts: Alert[], now: Point, lag_unknown?: string, repos?: Counts & {records: number, kept: Kept}, hosts?: Hosts, consumers?: Consumer[],
  *   staleness: Staleness, load?: {finish_s?: number, why: string}, directory?: {summary: string},
@@ -98,7 +98,8 @@ function whyNotLive(s) {
   /** @type {(...names: string[]) => boolean} */
   const raised = (...names) => s.alerts.some((a) => names.includes(a.name));
   if (raised("Stalled", "Lagging", "StreamLate", "ReposBehind", "CommitsMissed")) return "behind";
-  return raised("StreamDown", "RelaySilent") && !s.now.commits_per_s ? "not live" : undefined;
+  const cutOff = raised("StreamDown", "RelaySilent") && !s.now.commits_per_s;
+  return cutOff || raised("Unavailable") || !s.staleness.live ? "not live" : undefined;
 }
 
 /**
@@ -181,9 +182,12 @@ function showCluster(s) {
   }));
 }
 
+/** @type {(h: Host) => boolean} */
+const isHeld = (h) => ["paused", "unreachable", "blocked"].includes(h.state);
+
 /** @type {(hosts: Host[]) => HTMLElement} */
 const hostTable = (hosts) => table(["Host", "State", "Repos", "Loaded", "Behind", "Allowance", "Finish", "Last sweep", "Verified", "Note"], hosts.map((h) => [
-  link(place("host", h.host), h.host), pill(h.state, !["paused", "unreachable", "blocked"].includes(h.state)), number(h.mirrored.known),
+  link(place("host", h.host), h.host), pill(h.state, !isHeld(h)), number(h.mirrored.known),
   el("span", meter(loaded(h.mirrored)), percent(loaded(h.mirrored))), number(h.mirrored.behind), h.fetch_rate ? `${Number(h.fetch_rate.toFixed(1))}/s` : "none known",
   h.finish_s ? `in ${duration(h.finish_s)}` : "", when(h.last_sweep), when(h.mirrored.verified_at), el("span.muted", h.error ?? h.warning),
 ]));
@@ -214,9 +218,19 @@ function consumersView(all) {
 
 /**
  * The resync that was last asked for here. A reply counts only if it was asked for after the order.
- * @type {{text: string, running?: boolean}}
+ * @type {{text: string, running?: boolean, failedBefore?: number}}
  */
 let order = { text: "" };
+
+/** @returns {Promise<number>} how many downloads have failed on the nodes that run */
+async function failedDownloads() {
+  /** @type {Status} */
+  const { nodes } = await api("/v1/status");
+  return Object.values(nodes).reduce((sum, n) => sum + n.fetch_failures, 0);
+}
+
+/** The nodes' counters are up to this old. */
+const countersAgeMS = 2000;
 
 /**
  * @param {string} title
@@ -228,7 +242,8 @@ function resyncBar(title, path, question) {
   const resync = button("Resync", async () => {
     if (question && !confirm(question)) return;
     const hash = location.hash;
-    const outcome = await api(path, {}).then(() => ({ text: "Resync ordered. ", running: true }), (error) => ({ text: `${error.message} ` }));
+    const outcome = await Promise.all([failedDownloads(), api(path, {})])
+      .then(([failedBefore]) => ({ text: "Resync ordered. ", running: true, failedBefore }), (error) => ({ text: `${error.message} ` }));
     if (hash === location.hash) order = outcome;
     showDetail();
   });
@@ -239,13 +254,13 @@ function resyncBar(title, path, question) {
  * Calls the API, and ends the running order if the reply tells its outcome.
  * @template T
  * @param {string} path
- * @param {(reply: T) => string | false} outcomeOf
+ * @param {(reply: T) => string | false | Promise<string | false>} outcomeOf
  * @returns {Promise<T>}
  */
 async function followOrder(path, outcomeOf) {
   const before = order;
   const reply = await api(path);
-  const text = before.running && outcomeOf(reply);
+  const text = before.running && await outcomeOf(reply);
   if (text && order === before) order = { text };
   return reply;
 }
@@ -257,6 +272,21 @@ async function followOrder(path, outcomeOf) {
 function resyncOutcome(r) {
   if (r.resyncing || (r.state === "pending" && !r.retries)) return false;
   return r.state === "synchronized" && !r.why ? "Resync done. " : "Resync did not bring it in step. ";
+}
+
+/**
+ * @param {Hosts} reply about one host
+ * @returns {Promise<string | false>}
+ */
+async function hostResyncOutcome({ hosts: [host], repairing }) {
+  if (repairing || !host || host.mirrored.pending || isHeld(host)) return false;
+  const { failing, behind, parked, known } = host.mirrored;
+  const left = failing + behind + parked;
+  if (left) return `Resync ended with ${number(left)} of ${number(known)} repos not in step. `;
+  // A repo whose download fails keeps its copy, and so still counts as in step.
+  await new Promise((resolve) => setTimeout(resolve, countersAgeMS));
+  const failed = await failedDownloads() - (order.failedBefore ?? 0);
+  return failed > 0 ? `Resync ended, but ${number(failed)} downloads failed meanwhile, from this host or others. ` : "Resync done. ";
 }
 
 /**
@@ -296,9 +326,9 @@ async function repoView(name) {
 async function hostView(host) {
   const query = new URLSearchParams({ host });
   /** @type {Hosts} */
-  const { hosts } = await followOrder(`/v1/hosts?${query}`, (/** @type {Hosts} */ h) => !h.repairing && "Resync done: each repo has had its turn. ");
+  const { hosts } = await followOrder(`/v1/hosts?${query}`, hostResyncOutcome);
   if (!hosts.length) return [el("p", `The mirror does not know the host ${host}. `, link(place("repo", host), "Look it up as a handle."))];
-  const waits = order.running && ["paused", "unreachable", "blocked"].includes(hosts[0].state) && el("p", `The resync waits, since the host is ${hosts[0].state}.`);
+  const waits = order.running && isHeld(hosts[0]) && el("p", `The resync waits, since the host is ${hosts[0].state}.`);
   return [resyncBar(hosts[0].host, `/v1/hosts/resync?${query}`, `Fetch every repo of ${host} again?`), waits, el("div.scroll", hostTable(hosts))];
 }
 

@@ -212,7 +212,9 @@ export async function keepFresh(pauseMS, refresh, onStale) {
  * @returns {string | undefined}
  */
 export function repoOf(text) {
-  return /^did:|^@[\w-]+(\.[\w-]+)+$/i.test(text) ? text : text.match(/^at:\/\/([^/?#]+)/i)?.[1];
+  const did = text.match(/^["'“‘]?@?(did:.*?)["'”’]?$/i)?.[1];
+  if (did) return did;
+  return /^@[\w-]+(\.[\w-]+)+$/i.test(text) ? text : text.match(/^at:\/\/([^/?#]+)/i)?.[1];
 }
 
 /**
