@@ -71,7 +71,7 @@ func (j *Job) fetch(state *actor.State) func(*actor.Repo) {
 		stats.Loads.Add(1)
 	case err == nil:
 		stats.Repairs.Add(1)
-	case j.ctx.Err() == nil:
+	case j.ctx.Err() == nil && !errors.Is(err, actor.ErrUnchanged):
 		stats.Failures.Add(1)
 	}
 	stats.Records.Add(j.records)
