@@ -129,3 +129,20 @@ func TestFiveCopiesLoseADiskWhileTwoAreDown(t *testing.T) {
 	s.AwaitBalance()
 	s.requireAll(0, 2, 4)
 }
+
+func TestADiskThatComesBackAfterAStartWithoutItTakesItsPlaceAgain(t *testing.T) {
+	s := withOneAway(t, func(*store) {})
+	n := s.Nodes[1]
+	other := n.FS
+	n.Wipe()
+	for range 3 {
+		n.Start()
+		s.write(0, 10)
+		s.awaitNil("it to vote", n.Ready)
+		n.Stop()
+		n.FS, other = other, n.FS
+	}
+	s.StartAll()
+	require.Len(t, s.AwaitBalance().Nodes, 3)
+	s.requireAll(0, 1, 2)
+}

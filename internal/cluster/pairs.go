@@ -15,7 +15,8 @@ import (
 // A group of two voters stops when it loses one, and cannot even replace it. Once that node is known to be
 // gone for good, the other gives its vote to an heir (replica.Host.Survive). Only one of the two may ever do so. So the
 // controller first marks the lost node and takes it out of the group's place, and gives the order only to a node that is
-// in it. A survivor that was being moved away is put back, but a marked node gets back in only after its copy has been deleted.
+// in it. A survivor that was being moved away is put back, but a marked node gets back in only after its copy has been deleted,
+// or has learnt that the group went on without it.
 
 // pair is a group without a leader, whose voters are the node that reports it and one other.
 type pair struct {
@@ -58,11 +59,17 @@ func (p *picture) outlived(lost NodeID) bool {
 
 // giveUpLost takes lost nodes out of the places of such groups, and finds each an heir if it needs one.
 func (pl *planner) giveUpLost() {
-	for _, id := range slices.Sorted(maps.Keys(pl.reports)) {
+	ids := slices.Sorted(maps.Keys(pl.reports))
+	// This comes first, since in the middle of a move both of its ends have the lost node for a partner.
+	for _, id := range ids {
 		for _, g := range pl.survives(id) {
 			if slices.Contains(pl.place[g.Slot], g.Other) && !slices.Contains(pl.place[g.Slot], id) {
 				pl.move(g.Slot, g.Other, id)
 			}
+		}
+	}
+	for _, id := range ids {
+		for _, g := range pl.survives(id) {
 			for _, gone := range pl.place[g.Slot] {
 				if pl.lost(gone) {
 					pl.place[g.Slot] = without(pl.place[g.Slot], gone)
@@ -74,10 +81,24 @@ func (pl *planner) giveUpLost() {
 				if len(pl.place[g.Slot]) >= max(pl.Replicas, 2) {
 					down = without(pl.place[g.Slot], id)[0]
 				}
-				pl.move(g.Slot, down, pl.candidate(g.Slot, down, true))
+				pl.move(g.Slot, down, cmp.Or(pl.candidate(g.Slot, down, true), pl.formerHolder(g)))
 			}
 		}
 	}
+}
+
+// formerHolder returns a node that has restarted with a leftover replica of a pair's group, or 0. No leader will come to
+// have that deleted. Since it waits for the lost voter, it knows the later members, and cannot take itself for a survivor.
+func (pl *planner) formerHolder(g pair) NodeID {
+	for _, m := range pl.Nodes {
+		if !pl.up(m.ID) || m.Dead || m.Leaving || slices.Contains(pl.place[g.Slot], m.ID) {
+			continue
+		}
+		if r := pl.reports[m.ID]; r.Version >= pl.Version && slices.Contains(r.Untrusted, g.Slot) && slices.Contains(r.Awaited, g.Other) {
+			return m.ID
+		}
+	}
+	return 0
 }
 
 // heir picks a survivor's next partner from a place, or 0: a node that is up, and has a replica if any has.

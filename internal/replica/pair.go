@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 )
@@ -61,40 +60,65 @@ func (g *group) holdsAll(lost uint64, heir Heir) bool {
 	switch {
 	case g.hollow || g.doubt.hearing || g.last.Before(g.doubt.floor) || g.latestMembers().Since > m.Since:
 		return false
-	case !slices.Contains(m.Voters, self):
-		return false
 	case heir.Last.Term > g.hard.Term: // The partner has gone on with that heir.
 		return false
+	case m.joint() && slices.Contains(m.Voters, self) != slices.Contains(m.Outgoing, self):
+		return g.holdsAllMidMove(lost, heir)
 	case len(m.Outgoing) <= 2:
-		// The old voters commit by themselves until they have applied the change.
-		return !m.joint() || slices.Contains(m.Outgoing, self)
+		return true
 	}
 	// A third voter is on its way out. It and the lost one may have committed more before they knew.
 	return slices.Equal(m.allVoters(), union([]uint64{self, lost, heir.Node})) && !g.last.Before(heir.Last)
 }
 
-// goOnWithout commits the log up to its next change of members, or else adds the changes that it needs and commits those.
-func (g *group) goOnWithout(lost uint64, heir Heir) (err error) {
-	var tail []*pb.Entry
-	if g.log.Write(g.hard); g.hard.Commit < g.last.Index {
-		if tail, err = g.log.Entries(g.hard.Commit+1, g.last.Index+1, math.MaxUint64); err != nil {
-			return err
-		}
+// holdsAllMidMove is for a replica that is in only the old voters, or only the new. The old commit by themselves until the entry
+// that ends the change is proposed, and the new once both ends of the move have stored it. So that entry decides which end goes on.
+func (g *group) holdsAllMidMove(lost uint64, heir Heir) bool {
+	end, err := g.nextChange()
+	if err != nil {
+		return false
 	}
+	others := slices.DeleteFunc(g.members.allVoters(), func(node uint64) bool { return node == g.host.id || node == lost })
+	isOtherEnd := slices.Equal(others, []uint64{heir.Node})
+	if slices.Contains(g.members.Outgoing, g.host.id) {
+		return end.Index == 0 || isOtherEnd && heir.Last.Before(end)
+	}
+	// A later term there may be that of its own going on.
+	return end.Index != 0 && (len(others) == 0 || isOtherEnd && !heir.Last.Before(end) && heir.Last.Term <= g.last.Term)
+}
+
+// nextChange finds the first change of members that is not known to be committed. Its index is 0 if there is none.
+func (g *group) nextChange() (raftlog.Position, error) {
+	if g.log.Write(g.hard); g.hard.Commit >= g.last.Index {
+		return raftlog.Position{}, nil
+	}
+	tail, err := g.log.Entries(g.hard.Commit+1, g.last.Index+1, math.MaxUint64)
 	if i := slices.IndexFunc(tail, changesMembers); i >= 0 {
-		var cc pb.ConfChangeV2
-		must(proto.Unmarshal(tail[i].Data, &cc))
-		if slices.ContainsFunc(cc.Changes, func(c *pb.ConfChangeSingle) bool { return c.GetNodeId() == g.host.id }) {
-			return errNoSurvivor
+		return positionOf(tail[i]), err
+	}
+	return raftlog.Position{}, err
+}
+
+// goOnWithout commits the log up to its next change of members, or else adds the changes that it needs and commits those.
+func (g *group) goOnWithout(lost uint64, heir Heir) error {
+	next, err := g.nextChange()
+	if err != nil {
+		return err
+	}
+	steps := g.members.replacing(g.host.id, lost, heir.Node, g.host.Live)
+	if next.Index != 0 {
+		if slices.Contains(g.members.Voters, g.host.id) {
+			g.learnCommit(next)
+			return nil
 		}
-		g.learnCommit(positionOf(tail[i]))
-		return nil
+		// That entry would leave it no member, so it takes its vote back in the same write. No other change can follow it yet.
+		steps = steps[1:]
 	}
 	g.logger.Warn("the group's other voter is lost, so this replica goes on without it", "lost", lost, "heir", heir.Node)
 	g.reload(func() {
 		g.hard = raftlog.HardState{Term: max(g.hard.Term, heir.Term) + 1, Vote: g.host.id, Commit: g.last.Index}
 		var entries []*pb.Entry
-		for _, cc := range g.members.replacing(lost, heir.Node, g.host.Live) {
+		for _, cc := range steps {
 			kind, data, err := pb.MarshalConfChange(cc)
 			must(err)
 			g.hard.Commit++
@@ -106,12 +130,13 @@ func (g *group) goOnWithout(lost uint64, heir Heir) (err error) {
 	return nil
 }
 
-// replacing lists the changes that take a voter out, and put in heir unless that is 0. An empty one ends a joint change.
-func (m members) replacing(lost, heir uint64, live func(uint64) bool) (steps []*pb.ConfChangeV2) {
+// replacing lists the changes that take a voter out, keep self, and put in heir unless that is 0. An empty one ends a joint change.
+func (m members) replacing(self, lost, heir uint64, live func(uint64) bool) (steps []*pb.ConfChangeV2) {
 	if m.joint() {
 		steps = append(steps, new(pb.ConfChangeV2))
 	}
-	if !slices.Contains(m.Voters, lost) {
+	stays := slices.Contains(m.Voters, self)
+	if stays && !slices.Contains(m.Voters, lost) {
 		return steps
 	}
 	cc := &pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointImplicit.Enum()}
@@ -120,6 +145,9 @@ func (m members) replacing(lost, heir uint64, live func(uint64) bool) (steps []*
 		if node == lost || node != heir && !live(node) {
 			cc.Changes = append(cc.Changes, change(pb.ConfChangeRemoveNode, node))
 		}
+	}
+	if !stays {
+		cc.Changes = append(cc.Changes, change(pb.ConfChangeAddNode, self))
 	}
 	if heir != 0 {
 		cc.Changes = append(cc.Changes, change(pb.ConfChangeAddNode, heir))
