@@ -30,7 +30,7 @@ type runCmd struct {
 	LogJSON       bool     `group:"Node" name:"log-json" help:"Log JSON lines."`
 
 	Relay        []string `group:"Network" placeholder:"URL" help:"Relay to follow; repeat for several. Required."`
-	RelayIsHost  []string `group:"Network" placeholder:"URL" help:"A --relay that is only a host, and so has no say over accounts that have left it."`
+	RelayIsHost  []string `group:"Network" placeholder:"URL" help:"A --relay that is only a host, and so has a say only over its own accounts."`
 	PLC          string   `group:"Network" name:"plc" placeholder:"URL" help:"PLC directory. Required."`
 	PLCExport    string   `group:"Network" name:"plc-export" placeholder:"URL" help:"Directory to read the export from, if not that one."`
 	Contact      string   `group:"Network" placeholder:"TEXT" help:"Your email address or URL, sent in the User-Agent. Some hosts require it."`

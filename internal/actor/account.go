@@ -21,18 +21,41 @@ const (
 func (r *Repo) Account(w World, c Claim) {
 	switch {
 	case r.Removed():
-		r.noteRelay(c) // It may be tracked again.
+		r.noteEvent(w, c) // It may be tracked again.
 	case r.ignores(w):
 	case c.Active && r.Objection() == "":
 		if r.Rev == 0 {
 			r.discover(w)
 		}
 	case r.ID != 0 || c.TakenDown():
-		r.noteRelay(c)
+		r.noteEvent(w, c)
 		r.Disputes, r.Refusals, r.Witnesses = 0, 0, 0
 		if r.suspect(w, ByRelay, c); c.status() == Deleted {
 			r.toldOfDeletion(w)
 		}
+	}
+}
+
+// HostAnnounced takes an #account event from the stream of the account's host. It has a row's say,
+// but unlike a row it is later than any answer that is on its way.
+func (r *Repo) HostAnnounced(w World, c Claim) {
+	if r.Listed(w, r.Host, c); r.Check {
+		r.suspect(w, ByListing, c)
+	}
+}
+
+// Rumoured takes an #account event from a host that the DID does not name. That has no say, but may be
+// the account's host under another name, or its next.
+func (r *Repo) Rumoured(w World, c Claim) {
+	switch {
+	case r.ignores(w):
+	case c.Active && r.Objection() == "":
+		if r.Rev == 0 {
+			r.discover(w)
+		}
+	case r.Rev != 0 || r.Known && c.Active:
+		r.askHost()
+		r.Epoch++
 	}
 }
 
@@ -68,9 +91,6 @@ func (r *Repo) listedAs(w World, c Claim) {
 	}
 	if !c.Active {
 		r.Disputes, r.DisputedAt, r.Refusals = 0, 0, 0
-	}
-	if c.TakenDown() && by == ByListing {
-		r.Takedowns = r.Takedowns.turn(told, echoed)
 	}
 	switch {
 	case c.status() == r.Said, r.Check && !r.isPolled() && (r.Said != "" || by == ByStranger):
@@ -126,13 +146,16 @@ func (s *State) Hearsay(other Claim) Claim {
 // Decided ends a check, or a fetch that was refused, with the word that decides.
 func (r *Repo) Decided(w World, c Claim, by Party) {
 	r.endCheck(w)
+	r.Hosted = r.Hosted || (by == ByHost || by == ByExport) && c.status() != Deleted
 	if strings.HasPrefix(r.Problem, aboutStatus) || strings.HasPrefix(r.Problem, aboutHiding) {
 		r.Problem = ""
 	}
 	switch {
 	case by == ByRelay:
-		r.noteRelay(c)
-		r.say(w, by, c.status())
+		r.noteRelay(w, c)
+		if r.say(w, by, c.status()); c.Doubted {
+			r.askAfterLag(w)
+		}
 		r.explain(heldByRelay)
 	case !c.Active:
 		r.denied(w, c, by)
@@ -161,9 +184,7 @@ func (r *Repo) endCheck(w World) {
 
 func (r *Repo) denied(w World, c Claim, by Party) {
 	news := c.status() != r.Said
-	if r.say(w, by, c.status()); c.TakenDown() && by != ByHearsay {
-		r.Takedowns = r.Takedowns.turn(told, echoed)
-	}
+	r.say(w, by, c.status())
 	switch {
 	case by == ByHost, by == ByExport && r.Said == Deleted && r.Loaded(): // The host has said nothing else, and a purge may need its word again.
 		r.Refusals = 0
@@ -191,7 +212,10 @@ func (r *Repo) missedByHost(w World, c Claim, by Party) {
 	if c.Unlisted || r.Omissions > 0 && by != ByExport {
 		r.Witnesses |= byListing
 	}
-	if end := r.DeniedAt.Add(denialLasts); end <= w.Now {
+	if c.Deleted {
+		r.toldOfDeletion(w)
+	}
+	if end := r.denialEnds(); end <= w.Now {
 		r.Witnesses |= byPatience
 	} else if !w.Chosen {
 		r.PollAt = end
@@ -200,6 +224,9 @@ func (r *Repo) missedByHost(w World, c Claim, by Party) {
 		if r.Check, r.CheckAt = true, r.AnnouncedAt.Add(maxLag); r.followed(w) {
 			r.CheckAt = min(r.CheckAt, max(w.Now+(w.Now-r.AnnouncedAt), w.Now.Add(2*dateMargin))) // The export may settle it sooner.
 		}
+	}
+	if !r.Check && r.Witnesses&byStream != 0 && r.hasJustMoved() {
+		r.Check, r.CheckAt = true, r.ChangedAt.Add(maxLag)
 	}
 	if r.planLookup(w); r.Witnesses == 0 {
 		r.explain(aboutHiding + "its host does not have it, and nothing else has told of a deletion")

@@ -58,7 +58,7 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 		r.noteOvertaken(ev)
 		return Verdict{Outcome: Ignore}
 	}
-	first := ev.Kind == verify.KindCommit && ev.Since == 0 && (ev.PrevData.IsZero() || ev.PrevData == verify.EmptyRoot)
+	first := isFirst(ev)
 	if r.Rev == 0 && !r.Fetching && r.Inbox == 0 && !first {
 		r.noteStreamed(ev)
 		if r.hintBusy(w, ev.Rev); w.Seeding {
@@ -82,6 +82,9 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 		return Verdict{Outcome: Wait}
 	case r.Key == "" || ev.Verify(r.Key) != nil:
 		return Verdict{Outcome: r.badSignature(w, from)}
+	case r.Vetting || first && w.Unvetted && !r.blocked():
+		r.Vetting, r.Review = true, true
+		return Verdict{Outcome: Wait}
 	}
 
 	r.Seen, r.Known = max(r.Seen, c.Rev), true
@@ -113,6 +116,10 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 		return Verdict{Outcome: Gap}
 	}
 	return Verdict{Outcome: Apply, Commit: c, Ops: ops}
+}
+
+func isFirst(ev *verify.Event) bool {
+	return ev.Kind == verify.KindCommit && ev.Since == 0 && (ev.PrevData.IsZero() || ev.PrevData == verify.EmptyRoot)
 }
 
 // skips reports whether a commit names another than the held one as the last. Some hosts name none, and then the tree is the only link.
@@ -156,6 +163,7 @@ func (r *Repo) advance(w World, c verify.Commit) {
 	if !r.Loaded() {
 		r.Apps, r.Skipped = w.LastApp, ""
 		r.TellStatus, r.TellIdentity = false, false // The first change carries both.
+		r.Hosted = r.Hosted || !r.Seeded
 		r.FetchAt, r.Seeded, r.ListedBy = 0, false, ""
 		r.poll(w)
 	}
@@ -199,7 +207,7 @@ func (r *Repo) Reviewed(w World) {
 
 // blocked reports whether even a perfect commit must wait.
 func (r *Repo) blocked() bool {
-	return !r.Active() || r.Frozen || r.Parked() || r.Damaged || r.TellStatus || r.Lacks() && r.Fetching
+	return !r.Active() || r.Frozen || r.Vetting || r.Parked() || r.Damaged || r.TellStatus || r.Lacks() && r.Fetching
 }
 
 // ignores reports whether the operator has ruled the repo out.

@@ -15,12 +15,32 @@ func (s *State) deletionIsWitnessed() bool {
 	if s.Host == "" {
 		return s.Loaded() && s.Said != "" && s.Witnesses&byStream != 0
 	}
-	return s.Loaded() && s.Said == Deleted && !s.Check && s.Witnesses != 0
+	return s.Loaded() && s.Said == Deleted && !s.Check && s.hasWitness()
+}
+
+// hasWitness reports whether anybody bears a denial out. The listing of a host that has never had the account says nothing.
+func (s *State) hasWitness() bool {
+	return s.Witnesses&^byListing != 0 || s.Witnesses != 0 && !s.MayBeArriving()
+}
+
+// MayBeArriving reports whether the DID has come to name a host that is not known to have had the account.
+func (s *State) MayBeArriving() bool { return !s.Hosted && s.FormerHosts != "" && s.ChangedAt != 0 }
+
+// hasJustMoved reports whether a relay may still take the last host's word for the account's.
+func (s *State) hasJustMoved() bool {
+	return s.MayBeArriving() && s.ResolvedAt < s.ChangedAt.Add(maxLag)
+}
+
+func (s *State) denialEnds() Time {
+	if s.MayBeArriving() {
+		return s.DeniedAt.Add(arrivalLasts)
+	}
+	return s.DeniedAt.Add(denialLasts)
 }
 
 func (r *Repo) mayHaveMoved(w World) bool {
 	betweenHosts := r.Host == "" && r.ResolvedAt < r.ChangedAt.Add(maxLag)
-	return betweenHosts || !r.trusted() || !recent(w, r.ResolvedAt) || r.awaitsAnnounced(w) || !r.knownUpTo(w, r.DeniedAt)
+	return betweenHosts || r.hasJustMoved() || !r.trusted() || !recent(w, r.ResolvedAt) || r.awaitsAnnounced(w) || !r.knownUpTo(w, r.DeniedAt)
 }
 
 func (r *Repo) awaitsAnnounced(w World) bool { return r.expectsChange(w) && !r.showedAnnounced() }

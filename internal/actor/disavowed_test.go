@@ -286,6 +286,7 @@ func TestAnAccountWhoseKeyChangedWhileItWasTakenDownReturns(t *testing.T) {
 			d.truth.status, d.changes = "", nil
 			claim := d.truth.claim(d.Host)
 			spoil(&claim)
+			d.consult(&claim)
 			for range 2 {
 				d.do(func() { d.Decided(d.w, claim, ByHost) })
 			}

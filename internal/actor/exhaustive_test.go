@@ -173,6 +173,7 @@ type spoken struct {
 	hidden                      bool    // by the operator
 	hostObjects                 bool    // in its last answer
 	announced, unlisted, noHost bool    // each has at some time borne a deletion out
+	neverHosted                 bool    // its present host has not answered that it has it
 	deniedAt                    Time    // first, by the host
 }
 
@@ -190,19 +191,18 @@ func hostAnswers(s *accountWorld, c Claim) {
 			s.noted.deniedAt = s.w.Now
 		}
 	}
-	by, holder := ByHost, slices.Index(s.noted.takedowns[:], true)
-	if s.noted.hostObjects = !c.Active; c.Active && holder < 0 {
+	s.noted.neverHosted = s.noted.neverHosted && c.Status == Deleted
+	if s.noted.hostObjects = !c.Active; c.Active && s.noted.takedowns == [2]bool{} { // A takedown must hold although its relay is not heard.
 		s.NoRelayObjects()
-	} else if c.Active && !s.Takedowns.stand() { // One that stands must hold although its relay is not heard.
-		c, by = Claim{Status: Takendown, Relay: []string{relayA, relayB}[holder]}, ByRelay
 	}
-	s.Decided(s.w, c, by)
+	s.Decided(s.w, c, ByHost)
 }
 
 func moveTo(host string) func(*accountWorld) {
 	return func(s *accountWorld) {
 		if s.Host != host {
 			s.Exported(s.w, Entry{Identity: Identity{Key: "a", Host: host}, Seq: s.DirectorySeq + 1, Made: s.OperatedAt + 1})
+			s.noted.neverHosted = s.Loaded()
 			s.noted.noHost = s.noted.noHost || host == ""
 		}
 	}
@@ -242,7 +242,7 @@ func accountMoves() []move[spoken] {
 		{"six minutes", func(s *accountWorld) { s.pass(6 * time.Minute) }},
 		{"a day", func(s *accountWorld) { s.pass(24 * time.Hour) }},
 	}...)
-	for _, status := range []string{"", Deactivated, Deleted} {
+	for _, status := range []string{"", Deactivated, Takendown, Deleted} {
 		moves = append(moves, move[spoken]{"host " + status, func(s *accountWorld) { hostAnswers(s, Claim{Active: status == "", Status: status, Rev: 1}) }})
 	}
 	return moves
@@ -266,6 +266,8 @@ func accountFlaw(s accountWorld) string {
 		return "it is shown over an objection"
 	case !s.Loaded() && (!n.announced || !n.noHost) && (!denied || !n.announced && !n.unlisted && s.w.Now < n.deniedAt.Add(24*time.Hour)):
 		return "one party's word has purged it"
+	case !s.Loaded() && n.neverHosted && !n.announced:
+		return "a host that never had it has purged it"
 	case !settlesAs(s, "").Served():
 		return "a living account is not shown within ten minutes"
 	case settlesAs(s, Deleted).Loaded():
@@ -296,6 +298,7 @@ func settlesAs(s accountWorld, status string) *accountWorld {
 				case s.LookupDue() || request == Resolve:
 					s.lookUpHeld()
 				case request == AskHost || !truth.Active:
+					truth.Deleted = status == Deleted && s.MayBeArriving() // Only then are the relays asked.
 					hostAnswers(s, truth)
 				default:
 					s.Fetched(s.w, Attempt{}, smallCommit)

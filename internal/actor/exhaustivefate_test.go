@@ -126,6 +126,7 @@ func answerRequests(s *fateWorld) {
 			case s.LookupDue() || request == Resolve:
 				lookUpFate(s)
 			case !c.Active:
+				c.Deleted = s.noted.deleted && s.MayBeArriving()
 				if lookUpFate(s); s.Host == host {
 					s.Decided(s.w, c, ByHost)
 				}

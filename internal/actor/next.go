@@ -32,10 +32,10 @@ func (r *Repo) Next(w World) Task {
 		return Withdraw
 	case r.TellIdentity:
 		return TellIdentity
+	case r.Served() && r.Skipped != "" && !r.Damaged:
+		return Replay // Before the inbox, whose first commit may park the repo at every try.
 	case r.Review && (!r.blocked() || r.awaitsCopy()):
 		return ReviewInbox
-	case r.Served() && r.Skipped != "" && !r.Damaged:
-		return Replay
 	}
 	return Idle
 }

@@ -1,6 +1,9 @@
 package actor
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+)
 
 // A relay's takedowns and bans hide an account whatever its host says. They never purge.
 
@@ -12,10 +15,11 @@ type Takedowns string
 type takedown byte
 
 const (
-	told   takedown = 't' // it may be the relay's own, or its copy of the host's
-	own    takedown = 'o' // the host has said otherwise during it
-	echoed takedown = 'e' // the host has one too. The relay is still asked, but its silence keeps nothing hidden
-	lifted takedown = 'l' // by an event or a row, which may be an old one, so the same holds
+	told   takedown = 't' // it may be the relay's own, or its copy of the host's. Nothing shows which
+	lifted takedown = 'l' // by an event or a row, which may be an old one. The relay is still asked, but its silence keeps nothing hidden
+
+	// Rows up to version 5 also have these, which count as told.
+	own, echoed takedown = 'o', 'e'
 )
 
 // edit returns the list with each entry changed by fn, or dropped if that gives 0.
@@ -30,7 +34,7 @@ func (t Takedowns) edit(fn func(relay string, was takedown) takedown) (edited Ta
 
 func (t takedown) by(relay string) Takedowns { return Takedowns(string(t) + relay + " ") }
 
-func (t takedown) stands() bool { return t == told || t == own }
+func (t takedown) stands() bool { return t == told || t == own || t == echoed }
 
 func (t Takedowns) of(relay string) takedown {
 	for entry := range strings.FieldsSeq(string(t)) {
@@ -50,15 +54,6 @@ func (t Takedowns) set(relay string, now takedown) Takedowns {
 	})
 }
 
-func (t Takedowns) turn(from, to takedown) Takedowns {
-	return t.edit(func(_ string, was takedown) takedown {
-		if was == from {
-			return to
-		}
-		return was
-	})
-}
-
 // stand reports whether any hides the account until its relay lifts it.
 func (t Takedowns) stand() bool {
 	for entry := range strings.FieldsSeq(string(t)) {
@@ -69,26 +64,39 @@ func (t Takedowns) stand() bool {
 	return false
 }
 
-func (r *Repo) noteRelay(c Claim) {
+func (r *Repo) noteRelay(w World, c Claim) {
 	switch {
 	case c.TakenDown() && !r.HeldBy(c.Relay):
+		if r.Takedowns.of(c.Relay) != lifted { // Otherwise this may be the word that lags.
+			r.TakenDownAt = w.Now
+		}
 		r.Takedowns = r.Takedowns.set(c.Relay, told)
-	case c.Active && r.ToldBy(c.Relay):
+	case c.Active && r.HeldBy(c.Relay):
 		r.Takedowns = r.Takedowns.set(c.Relay, lifted)
 	}
 }
 
-// NotTakenDownByHost says that the takedowns which stand are not the host's.
-func (r *Repo) NotTakenDownByHost() { r.Takedowns = r.Takedowns.turn(told, own) }
+// noteEvent is noteRelay for a relay's stream, which alone is in order.
+func (r *Repo) noteEvent(w World, c Claim) {
+	if r.noteRelay(w, c); c.TakenDown() {
+		r.TakenDownAt = w.Now
+	}
+}
+
+// DoubtsLifting reports whether a relay's answer or row may be from before its takedown, as a cache's or a replica's is.
+func (s *State) DoubtsLifting(w World, relay string) bool {
+	return s.HeldBy(relay) && (recent(w, s.TakenDownAt) || s.TakenDownAt == 0 && (Claim{Status: s.Heard}).TakenDown())
+}
+
+// askAfterLag has the account checked when a relay's answer can no longer be from before its takedown.
+func (r *Repo) askAfterLag(w World) {
+	if !r.Check {
+		r.Check, r.CheckAt = true, cmp.Or(r.TakenDownAt, w.Now).Add(maxLag)
+	}
+}
 
 // NoRelayObjects says that every relay has just been asked, and that each whose takedown stood has answered.
 func (r *Repo) NoRelayObjects() { r.Takedowns = "" }
-
-// ToldBy reports whether a relay has told of a takedown, and not of its end.
-func (s *State) ToldBy(relay string) bool {
-	t := s.Takedowns.of(relay)
-	return t.stands() || t == echoed
-}
 
 // HeldBy reports whether that takedown stands until the relay lifts it.
 func (s *State) HeldBy(relay string) bool { return s.Takedowns.of(relay).stands() }
@@ -103,20 +111,20 @@ func (s *State) ClearedBy(relay string) bool {
 func (r *Repo) Relayed(w World, c Claim) {
 	switch {
 	case r.Removed() && c.TakenDown():
-		r.noteRelay(c)
+		r.noteRelay(w, c)
 	case r.ignores(w):
-	case c.Active && !c.Redirected && r.ToldBy(c.Relay):
-		held := r.HeldBy(c.Relay)
-		if r.noteRelay(c); held {
-			r.suspect(w, ByRelay, c)
-		}
-	case !c.TakenDown(), r.ToldBy(c.Relay):
+	case c.Active && !c.Redirected && r.DoubtsLifting(w, c.Relay):
+		r.askAfterLag(w)
+	case c.Active && !c.Redirected && r.HeldBy(c.Relay):
+		r.noteRelay(w, c)
+		r.suspect(w, ByRelay, c)
+	case !c.TakenDown(), r.HeldBy(c.Relay):
 	case r.Said == "" && (r.Rev != 0 || r.Fetching || r.Inbox > 0), r.Check:
-		r.noteRelay(c)
+		r.noteRelay(w, c)
 		r.suspect(w, ByRelay, c)
 	default:
 		// A host that calls it active will cause a check.
-		if r.noteRelay(c); r.Said == "" {
+		if r.noteRelay(w, c); r.Said == "" {
 			r.say(w, ByRelay, c.status())
 		}
 	}

@@ -329,7 +329,7 @@ func (g *rig) begin() bool {
 		case request == AskHost:
 			g.request = func(failed bool) {
 				if g.Epoch == epoch && !failed {
-					g.consult(claim)
+					g.consult(&claim)
 				}
 				if g.Epoch == epoch && failed {
 					g.CheckFailed(g.w, errDown)
@@ -353,10 +353,11 @@ func (g *rig) refresh() {
 }
 
 // consult asks those whom a job asks before it passes the host's word on.
-func (g *rig) consult(c Claim) {
+func (g *rig) consult(c *Claim) {
+	c.Deleted = g.MayBeArriving() && g.truth.status == Deleted
 	if c.Active {
 		g.NoRelayObjects()
-	} else if c.Status == Deleted && g.Loaded() && g.DenialMatters(g.w) {
+	} else if c.Status == Deleted && g.Loaded() && (c.Deleted || g.DenialMatters(g.w)) {
 		g.refresh()
 	}
 }
@@ -378,7 +379,7 @@ func (g *rig) fetch(claim Claim) func(bool) {
 		case failed:
 			g.FetchFailed(g.w, errDown, true)
 		case !claim.Active:
-			if g.consult(claim); !g.Void(attempt) {
+			if g.consult(&claim); !g.Void(attempt) {
 				g.Decided(g.w, claim, ByExport)
 			}
 		case err == nil:

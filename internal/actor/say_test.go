@@ -160,6 +160,9 @@ func TestAHostsDeletionWaitsWhileTheAccountMayHaveMoved(t *testing.T) {
 		}
 		if moved {
 			g.readExport() // It might have moved again.
+			g.Decided(g.w, denial, ByHost)
+			require.Equal(t, Deactivated, g.Decide(g.w).Status, "the new host has yet to have it")
+			g.Decided(g.w, Claim{Status: Deactivated}, ByHost)
 		}
 		g.Decided(g.w, denial, ByHost)
 		require.Equal(t, Deleted, g.Decide(g.w).Status)

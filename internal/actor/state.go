@@ -145,6 +145,7 @@ type Repo struct {
 	Fetching  bool // a download has begun, so events must be kept
 	Frozen    bool // a large change is being prepared on top of this state
 	LookingUp bool
+	Vetting   bool // a first commit waits for the relays' word
 	// Epoch rises whenever an answer from the host that is already on its way
 	// could no longer be trusted.
 	Epoch uint64
@@ -164,6 +165,7 @@ type World struct {
 	Chosen        bool // only repos that the operator added are mirrored
 	StreamBehind  bool // the stream is replaying, so listings run ahead of it
 	Seeding       bool // another mirror offers first fetches
+	Unvetted      bool // a relay may have taken the account down unheard; set for Judge
 	LastApp       uint32
 
 	ExportedUntil Time // the directory's date for the newest entry that the shard has taken

@@ -19,6 +19,8 @@ type Claim struct {
 	Relay      string // whose word it is, if a relay's
 	Redirected bool   // the server that was asked left it to another
 	Unlisted   bool   // the host's listing was read for the purpose, and lacks the account
+	Deleted    bool   // a relay was asked about the host's denial, and knows of a deletion
+	Doubted    bool   // the relay no longer says so, but its answer may be older than its takedown
 }
 
 // status names the reason for hiding. Outside text is bounded, and cannot pose
@@ -65,10 +67,11 @@ type Witnesses uint8
 const (
 	byStream   Witnesses = 1 << iota // the latest event announced the deletion
 	byListing                        // the host's listing calls it deleted, or lacks it
-	byPatience                       // the host has denied it for denialLasts
+	byPatience                       // the host has denied it for long enough
 )
 
-const denialLasts = 24 * time.Hour
+// A denial is its own witness once it has lasted for denialLasts, or for arrivalLasts if the host may never have had the account.
+const denialLasts, arrivalLasts = 24 * time.Hour, 14 * 24 * time.Hour
 
 // Testimony is the evidence of an account's status.
 type Testimony struct {
@@ -80,6 +83,11 @@ type Testimony struct {
 
 	DeniedAt  Time // since when Said has been Deleted, or else when a relay told of a deletion
 	Witnesses Witnesses
+	// Hosted is set once the present host has shown that it has the account.
+	Hosted bool
+	// TakenDownAt is when the latest of Takedowns became known.
+	TakenDownAt Time
+
 	Omissions uint8 // whole listings running that have left the account out, since its host last confirmed it
 
 	Disputes   uint8 // checks running that a listing has caused by calling a hidden account active
@@ -87,6 +95,9 @@ type Testimony struct {
 	Refusals   uint8   // of getRepo running, that no other word of the host has borne out
 	RefusedRev atp.Rev // what the host claimed before the last of them
 }
+
+// FitVersion5 drops what a row of that version cannot have.
+func (s *State) FitVersion5() { s.Hosted, s.TakenDownAt = false, 0 }
 
 // None of these can be a status, which is valid text.
 const (
@@ -101,7 +112,7 @@ func (s *State) isPolled() bool { return s.Heard == heardNothing }
 
 // DenialMatters reports whether the host's next denial would be news, or may purge the account.
 func (s *State) DenialMatters(w World) bool {
-	return s.Said != Deleted || s.Witnesses != 0 || s.Omissions > 0 || s.DeniedAt.Add(denialLasts) <= w.Now
+	return s.Said != Deleted || s.hasWitness() || s.Omissions > 0 && !s.MayBeArriving() || s.denialEnds() <= w.Now
 }
 
 // SeeksWitness reports whether a party's denial is worth reading the host's listing for.
@@ -142,7 +153,7 @@ func (s *State) askHost() {
 // first says that the repo has had no host.
 func (r *Repo) moved(w World, first bool) {
 	r.Epoch++
-	r.Disputes, r.Refusals, r.Omissions = 0, 0, 0
+	r.Disputes, r.Refusals, r.Omissions, r.Hosted = 0, 0, 0, false
 	if r.Said == Deleted && r.Status != Deleted {
 		r.Said, r.DeniedAt = Deactivated, 0
 	}

@@ -124,8 +124,8 @@ func (l *Leader) checkAhead(ev *verify.Event, key verify.Key, arrived time.Time)
 // judge waits for a turn if the checks are still to be done.
 func (r *repo) judge(ev *verify.Event, from *actor.Stored, arrived time.Time) (v actor.Verdict) {
 	if from != nil || r.skipsChecks(ev) || ev.Prepared() || r.Key == "" {
-		return r.Judge(r.l.world(), ev, from)
+		return r.Judge(r.commitWorld(), ev, from)
 	}
-	r.l.env.Pacer.Turn(arrived.Add(-r.headStart()), func() { v = r.Judge(r.l.world(), ev, from) })
+	r.l.env.Pacer.Turn(arrived.Add(-r.headStart()), func() { v = r.Judge(r.commitWorld(), ev, from) })
 	return v
 }

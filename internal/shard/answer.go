@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -37,15 +36,8 @@ func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (actor
 		_, refused := errors.AsType[*hosts.RepoError](err)
 		a.Head, a.Refused = head, refused
 	}
-	a.Deleted = r.Loaded() && (a.Host == "" || r.Host == "") && !a.Gone && l.relayCallsDeleted(ctx, r.DID)
+	a.Deleted = r.Loaded() && (a.Host == "" || r.Host == "") && !a.Gone && l.jobs.RelaysKnowOfDeletion(ctx, r.DID, &r.State)
 	return a, nil
-}
-
-func (l *Leader) relayCallsDeleted(ctx context.Context, did string) bool {
-	return slices.ContainsFunc(l.env.Hosts.Relays(), func(relay string) bool {
-		status, err := l.env.Hosts.AskRelay(ctx, relay, did, actor.Repair)
-		return err == nil && !status.Active && !status.Redirected && status.Status == actor.Deleted
-	})
 }
 
 func (l *Leader) searchExport(ctx context.Context, did string, op actor.Operation) actor.ExportWord {

@@ -55,7 +55,14 @@ func (mute) Relays() []string                             { return nil }
 func (mute) Lead(context.Context, int, hosts.Shard) error { return nil }
 func (mute) Found(int, string, bool)                      {}
 func (mute) Notify(int, string, hosts.Class)              {}
+func (mute) KnownHost(string) bool                        { return false }
 func (mute) Banned(string) bool                           { return false }
+
+func (mute) BansKnown() <-chan struct{} {
+	known := make(chan struct{})
+	close(known)
+	return known
+}
 
 type directory struct {
 	Resolver

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"slices"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/shard/change"
@@ -22,11 +21,6 @@ func (p port) RunBulk(ctx context.Context, b change.Bulk) error { return p.l.run
 
 func (p port) Refresh(ctx context.Context, did string, urgent bool) error {
 	return p.l.refresh(ctx, did, urgent)
-}
-
-func (p port) HasNamed(ctx context.Context, did, host string) bool {
-	log, _ := p.l.readLog(ctx, did, true)
-	return slices.ContainsFunc(log, func(op actor.Operation) bool { return op.Host == host })
 }
 
 func (p port) Park(r *actor.Repo, err error) { p.l.park(r, err) }

@@ -24,23 +24,17 @@ func (l *Leader) Relayed(ctx context.Context, relay string, rows []hosts.Listed,
 	}
 	active := l.activeSince(relay, gaps)
 	return l.bulkEvents(ctx, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
-		w, row := l.world(), rows[i]
-		if l.isFormerHost(relay, &r.State) {
-			return
-		}
+		w, row, hasSay := l.world(), rows[i], l.jobs.HasSay(relay, &r.State)
 		if row.Active && !row.Redirected {
 			active.mark(r.ID)
-			if r.Vouched(w); !covers {
+			if r.Vouched(w); !covers && hasSay {
 				r.Cleared(w, relay)
 			}
 		}
-		r.Relayed(w, actor.Claim{Active: row.Active, Status: row.Status, Relay: relay, Redirected: row.Redirected})
+		if hasSay {
+			r.Relayed(w, actor.Claim{Active: row.Active, Status: row.Status, Relay: relay, Redirected: row.Redirected})
+		}
 	}, nil)
-}
-
-// isFormerHost reports whether a source is known to speak only of the copy that an account has left there.
-func (l *Leader) isFormerHost(source string, s *actor.State) bool {
-	return s.HasLeft(source) && l.env.Hosts.KnownHost(source)
 }
 
 // heedBans runs around each step of a repo, so that no way to an account on a banned or hidden host is left open.

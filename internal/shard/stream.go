@@ -218,8 +218,10 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 	case verify.KindIdentity:
 		r.AnnouncedOn(w, actor.Time(ev.Date))
 	case verify.KindAccount:
-		if !l.isFormerHost(relay, &r.State) {
-			r.Account(w, actor.Claim{Active: ev.Active, Status: ev.Status, Relay: relay})
+		if c := (actor.Claim{Active: ev.Active, Status: ev.Status, Relay: relay}); l.jobs.HasSay(relay, &r.State) {
+			r.Account(w, c)
+		} else if !r.HasLeft(relay) {
+			r.Rumoured(w, c)
 		}
 	case verify.KindCommit, verify.KindSync:
 		l.env.sawEvent(r.Host, ev.Rev, f.At)
@@ -227,6 +229,7 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 			l.env.Sightings.Relayed(r.Host, l.env.notAhead(ev.Rev))
 		}
 		r.TrackIfSignalled(w, l.env.Signal, ev)
+		r.Carried(w, relay, ev)
 		r.takeCommit(w, ev, f)
 	}
 }
@@ -245,6 +248,8 @@ func (r *repo) takeCommit(w actor.World, ev *verify.Event, f firehose.Frame) act
 func (r *repo) offer(ev *verify.Event, from *actor.Stored, arrived time.Time) actor.Outcome {
 	v := r.judge(ev, from, arrived)
 	switch v.Outcome {
+	case actor.Wait:
+		r.startVetting()
 	case actor.Reject:
 		r.l.env.Stats.Rejected.Add(1)
 	case actor.Apply:

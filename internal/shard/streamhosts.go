@@ -56,7 +56,7 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 	case f.Replayed && r.Loaded():
 		r.ListingUnreliable()
 	default:
-		r.Listed(w, f.Host, row)
+		r.HostAnnounced(w, row)
 	}
 	switch {
 	case r.Host != f.Host, isStatus:

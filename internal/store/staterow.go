@@ -47,6 +47,10 @@ func (c *stateRow) fields(s *actor.State) {
 		codec.Link(&c.Codec, &s.Root)
 	}
 	c.commit(s)
+	if !c.Writing || s.Hosted || s.TakenDownAt != 0 { // from version.Sixth
+		c.flags(&s.Hosted)
+		someNumbers(c, &s.TakenDownAt)
+	}
 }
 
 // A usual commit's block ends with its root between these.

@@ -439,6 +439,9 @@ func takedownStories() []story {
 		m.inGap(func() { m.relays[1].fails[""] = http.StatusServiceUnavailable })
 		time.Sleep(time.Second)
 		m.with(func() { m.setStatus(m.people[0], "") })
+		m.neverServes(m.people[0], time.Minute) // The takedown could as well be that relay's own.
+		m.follow(m.relays[0])
+		m.start()
 	}}, {"a host takes down what a relay has, and lifts that while the relay fails", func(m *mirror) {
 		m.load()
 		p, relay := m.people[0], m.relays[0]

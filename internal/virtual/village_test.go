@@ -62,6 +62,7 @@ type server struct {
 	cuts                 bool               // a host's exports break off
 	terse                bool               // a host answers with no bytes if it has nothing after since
 	refuses              *person            // a host calls this account active, and gives no export of it
+	awaits               *person            // a host has yet to be given this account
 	buries               *person            // the directory calls this DID dead, with no operation to show for it
 	misplaces            *person            // the directory gives this DID the second host, likewise
 	exportLag, lookupLag time.Duration      // before the directory shows an operation there
@@ -316,7 +317,7 @@ func (v *village) list(statusOf func(*person) (status string, listed bool)) (int
 
 func (v *village) asHost(s *server, method string, r *http.Request) (int, any) {
 	statusOf := func(p *person) (string, bool) {
-		status := pick(p.host == s, p.status, cmp.Or(s.says[p], deleted))
+		status := pick(p.host == s && p != s.awaits, p.status, cmp.Or(s.says[p], deleted))
 		return pick(s.allActive && method == "listRepos", "", status), status != deleted && (method != "listRepos" || !s.unlisted)
 	}
 	p := v.find(r.FormValue("did"))

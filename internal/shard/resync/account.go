@@ -87,7 +87,7 @@ var errUnresolved = errors.New("its host does not have it, and its DID could not
 
 // weighDenial follows a host's word that it lacks a loaded account. It reports whether the host's own listing agrees.
 // If only the export has been denied, the host must also serve another account's.
-func (j *Job) weighDenial(state *actor.State, by actor.Party) (unlisted bool, err error) {
+func (j *Job) weighDenial(state *actor.State, by actor.Party, witnessed bool) (unlisted bool, err error) {
 	w := j.shard.World()
 	mayBeUnwell := by == actor.ByExport && state.Active() && state.CheckFailures < unwellTries
 	if mayBeUnwell || state.SeeksWitness(w, by) {
@@ -98,7 +98,7 @@ func (j *Job) weighDenial(state *actor.State, by actor.Party) (unlisted bool, er
 		}
 		unlisted = err == nil && !others.Redirected && (swept || others.Whole) && (others.Served || by != actor.ByExport)
 	}
-	if unlisted || state.DenialMatters(w) {
+	if unlisted || witnessed || state.DenialMatters(w) {
 		// The old home of a migrated account says the same. A changed host moves the epoch.
 		if err := j.shard.Refresh(j.ctx, j.did, true); err != nil {
 			return false, fmt.Errorf("%w: %w", errUnresolved, err)
@@ -119,11 +119,12 @@ func (j *Job) confirmsLoss() (actor.Party, bool) {
 // verdict takes the word of the host, or of what stands in for it, unless the repo
 // has changed since epoch.
 func (j *Job) verdict(state *actor.State, epoch uint64, claim actor.Claim, by actor.Party, err error) func(*actor.Repo) {
-	notTheHosts, cleared := err == nil && by != actor.ByHearsay && !claim.TakenDown(), false
+	cleared := false
 	switch {
 	case err != nil:
 	case !claim.Active && claim.Status == actor.Deleted && state.Loaded():
-		claim.Unlisted, err = j.weighDenial(state, by)
+		claim.Deleted = state.MayBeArriving() && j.shard.RelaysKnowOfDeletion(j.ctx, j.did, state)
+		claim.Unlisted, err = j.weighDenial(state, by, claim.Deleted)
 	case claim.Active && state.Takedowns != "":
 		var takedown actor.Claim
 		if takedown, err = j.relayTakedown(state); takedown.TakenDown() {
@@ -134,7 +135,6 @@ func (j *Job) verdict(state *actor.State, epoch uint64, claim actor.Claim, by ac
 	return func(r *actor.Repo) {
 		switch w := j.shard.World(); {
 		case r.Epoch != epoch:
-			return
 		case err == nil:
 			if cleared {
 				r.NoRelayObjects()
@@ -146,9 +146,6 @@ func (j *Job) verdict(state *actor.State, epoch uint64, claim actor.Claim, by ac
 			r.CheckFailed(w, err)
 		default:
 			r.FetchFailed(w, err, true)
-		}
-		if notTheHosts {
-			r.NotTakenDownByHost()
 		}
 	}
 }

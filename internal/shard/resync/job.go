@@ -28,8 +28,6 @@ type Leader interface {
 	RunBulk(context.Context, change.Bulk) error
 	// Refresh looks a DID up, and gives its repo the answer.
 	Refresh(ctx context.Context, did string, urgent bool) error
-	// HasNamed reports whether the DID's log shows a host.
-	HasNamed(ctx context.Context, did, host string) bool
 	// Neighbour returns another account of a host that this node serves, or "".
 	Neighbour(host, did string) string
 	// Park holds a repo back after its change failed. It runs on the repo's queue.

@@ -3,6 +3,7 @@ package resync
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
@@ -15,12 +16,15 @@ import (
 // but nor has it taken down anything that it has not told of.
 func (j *Job) relayTakedown(state *actor.State) (standing actor.Claim, failure error) {
 	for _, relay := range j.shard.Hosts.Relays() {
-		if relay == j.host {
+		if relay == j.host || !j.shard.HasSay(relay, state) {
 			continue
 		}
+		doubted := state.DoubtsLifting(j.shard.World(), relay)
 		switch claim, err := j.askRelay(relay, state, actor.Repair); {
 		case claim.TakenDown():
 			return claim, nil
+		case err == nil && doubted:
+			standing = actor.Claim{Status: actor.Takendown, Relay: relay, Doubted: true}
 		case err == nil || !state.HeldBy(relay):
 		case errors.Is(err, hosts.ErrNoAnswer):
 			standing = actor.Claim{Status: actor.Takendown, Relay: relay}
@@ -36,25 +40,48 @@ func (j *Job) needsVetting(s *actor.State) bool {
 	if j.vetted || s.Served() {
 		return false
 	}
+	return !j.shard.KnowsBans() || len(j.unheardRelays(s)) > 0
+}
+
+// KnowsBans reports whether an account may be shown without waiting for the relays' bans.
+func (s *Shard) KnowsBans() bool {
 	select {
-	case <-j.shard.Hosts.BansKnown():
-		return len(j.unheardRelays(s)) > 0
-	default:
+	case <-s.Hosts.BansKnown():
 		return true
+	default:
+		return false
 	}
 }
 
-// unheardRelays returns those that may have taken down, unknown to us, an account that is about to be loaded.
-func (j *Job) unheardRelays(s *actor.State) (relays []string) {
-	if s.Loaded() || s.Takedowns != "" || !s.Known && s.Probed {
+func (j *Job) unheardRelays(s *actor.State) []string {
+	if !s.Known && s.Probed {
+		return nil // There may be no such account.
+	}
+	return j.shard.UnheardRelays(s)
+}
+
+// UnheardRelays returns those that may have taken down, unknown to us, an account that is about to be loaded, by a fetch or by its first commit.
+func (s *Shard) UnheardRelays(state *actor.State) (relays []string) {
+	if state.Loaded() || state.Takedowns != "" {
 		return nil
 	}
-	for _, relay := range j.shard.Hosts.Relays() {
-		if !s.ClearedBy(relay) && relay != s.Host && !j.shard.Hosts.Relay(relay).Covered() {
+	for _, relay := range s.Hosts.Relays() {
+		if !state.ClearedBy(relay) && relay != state.Host && s.HasSay(relay, state) && !s.Hosts.Relay(relay).Covered() {
 			relays = append(relays, relay)
 		}
 	}
 	return relays
+}
+
+// RelaysKnowOfDeletion reports whether a relay has had a deletion from the account's host, which may be its last if it has none.
+func (s *Shard) RelaysKnowOfDeletion(ctx context.Context, did string, state *actor.State) bool {
+	return slices.ContainsFunc(s.Hosts.Relays(), func(relay string) bool {
+		if wasLast := state.Host == "" && state.HasLeft(relay); !wasLast && !s.HasSay(relay, state) {
+			return false
+		}
+		status, err := s.Hosts.AskRelay(ctx, relay, did, actor.Repair)
+		return err == nil && !status.Active && !status.Redirected && status.Status == actor.Deleted
+	})
 }
 
 // vet waits for the relays' bans, and asks those whose takedowns have not been read.
@@ -101,17 +128,18 @@ func Heard(err error) bool {
 	return err == nil || errors.Is(err, hosts.ErrNoAnswer) && !errors.Is(err, hosts.ErrNoMethod)
 }
 
-// AskRelay returns a relay's word on an account. A source that is only a host which the account has left has none.
+// HasSay reports whether a source's word on an account counts. One that is only a host speaks for its own.
+func (s *Shard) HasSay(source string, state *actor.State) bool {
+	return source == state.Host || !s.Hosts.KnownHost(source)
+}
+
+// AskRelay returns a source's word on an account, if it has a say.
 func (s *Shard) AskRelay(ctx context.Context, relay, did string, state *actor.State, class actor.Class) (actor.Claim, error) {
+	if !s.HasSay(relay, state) {
+		return actor.Claim{}, nil
+	}
 	status, err := s.Hosts.AskRelay(ctx, relay, did, class)
 	claim := ClaimOf(status)
 	claim.Relay = relay
-	if relay == state.Host || !claim.TakenDown() && (err == nil || !state.ToldBy(relay)) {
-		return claim, err
-	}
-	// Anybody can name a relay as their host for a moment, so that alone proves nothing.
-	if s.Hosts.KnownHost(relay) && (state.HasLeft(relay) || s.HasNamed(ctx, did, relay)) {
-		return actor.Claim{}, nil
-	}
 	return claim, err
 }
