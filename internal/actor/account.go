@@ -152,7 +152,7 @@ func (r *Repo) Decided(w World, c Claim, by Party) {
 	}
 	switch {
 	case by == ByRelay:
-		r.noteRelay(w, c)
+		r.noteRelay(c)
 		if r.say(w, by, c.status()); c.Doubted {
 			r.askAfterLag(w)
 		}

@@ -126,7 +126,7 @@ func (r *Repo) Resync(w World) {
 		return
 	}
 	r.Forced, r.Known, r.Class = r.Loaded(), true, Repair
-	r.FetchAt, r.Strikes, r.CheckFailures, r.Tried, r.Refusals = 0, 0, 0, 0, 0
+	r.FetchAt, r.Strikes, r.CheckFailures, r.Tried, r.Refusals, r.TakenDownAt = 0, 0, 0, 0, 0, 0
 	r.askHost()
 	if r.Damaged {
 		r.Epoch++ // A repair that is under way does not know that it may accept a loss.

@@ -64,12 +64,9 @@ func (t Takedowns) stand() bool {
 	return false
 }
 
-func (r *Repo) noteRelay(w World, c Claim) {
+func (r *Repo) noteRelay(c Claim) {
 	switch {
 	case c.TakenDown() && !r.HeldBy(c.Relay):
-		if r.Takedowns.of(c.Relay) != lifted { // Otherwise this may be the word that lags.
-			r.TakenDownAt = w.Now
-		}
 		r.Takedowns = r.Takedowns.set(c.Relay, told)
 	case c.Active && r.HeldBy(c.Relay):
 		r.Takedowns = r.Takedowns.set(c.Relay, lifted)
@@ -78,7 +75,7 @@ func (r *Repo) noteRelay(w World, c Claim) {
 
 // noteEvent is noteRelay for a relay's stream, which alone is in order.
 func (r *Repo) noteEvent(w World, c Claim) {
-	if r.noteRelay(w, c); c.TakenDown() {
+	if r.noteRelay(c); c.TakenDown() {
 		r.TakenDownAt = w.Now
 	}
 }
@@ -111,20 +108,20 @@ func (s *State) ClearedBy(relay string) bool {
 func (r *Repo) Relayed(w World, c Claim) {
 	switch {
 	case r.Removed() && c.TakenDown():
-		r.noteRelay(w, c)
+		r.noteRelay(c)
 	case r.ignores(w):
 	case c.Active && !c.Redirected && r.DoubtsLifting(w, c.Relay):
 		r.askAfterLag(w)
 	case c.Active && !c.Redirected && r.HeldBy(c.Relay):
-		r.noteRelay(w, c)
+		r.noteRelay(c)
 		r.suspect(w, ByRelay, c)
 	case !c.TakenDown(), r.HeldBy(c.Relay):
 	case r.Said == "" && (r.Rev != 0 || r.Fetching || r.Inbox > 0), r.Check:
-		r.noteRelay(w, c)
+		r.noteRelay(c)
 		r.suspect(w, ByRelay, c)
 	default:
 		// A host that calls it active will cause a check.
-		if r.noteRelay(w, c); r.Said == "" {
+		if r.noteRelay(c); r.Said == "" {
 			r.say(w, ByRelay, c.status())
 		}
 	}

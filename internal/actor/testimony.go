@@ -85,7 +85,7 @@ type Testimony struct {
 	Witnesses Witnesses
 	// Hosted is set once the present host has shown that it has the account.
 	Hosted bool
-	// TakenDownAt is when the latest of Takedowns became known.
+	// TakenDownAt is when an event last told of one of Takedowns.
 	TakenDownAt Time
 
 	Omissions uint8 // whole listings running that have left the account out, since its host last confirmed it

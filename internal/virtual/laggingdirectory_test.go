@@ -194,7 +194,7 @@ func (m *mirror) endUnheard(unheard func(func()), stopExport func()) {
 		p := m.people[2]
 		p.host = m.hosts[1]
 		m.operate(p)
-		p.host = m.hosts[0]
+		p.host, m.relays[0].says[p] = m.hosts[0], deleted // Without the relay's word, it might only have yet to arrive.
 	})
 	m.promised(func() error {
 		return pick(m.serves(m.people[0]) || m.serves(m.people[2]), errors.New("still served"), nil)
