@@ -68,7 +68,7 @@ func (m *mirror) fates() []fate {
 		m.operate(p)
 		announce(p)
 		remove(p)
-		p.host, p.status = m.hosts[0], ""
+		p.host, p.status, m.relays[0].says[p] = m.hosts[0], "", deleted // The relay remembers the deletion.
 	}
 	leave := func(p *person) { p.host = &server{sent: make(chan struct{})} }
 	bury := func(p *person) {
