@@ -47,6 +47,7 @@ func bucketTarget(ctx context.Context, open bucket.Opener, address, suffix strin
 		return nil, errors.Join(err, os.Remove(dir))
 	}
 	var sent sync.Map // of keys
+	whole := false
 	upload := func(path string) error {
 		key, _ := filepath.Rel(dir, path) // It lies in dir.
 		key = filepath.ToSlash(key)
@@ -60,6 +61,7 @@ func bucketTarget(ctx context.Context, open bucket.Opener, address, suffix strin
 	return &exportTarget{
 		name: address, dir: dir, finished: upload,
 		publish: func() error {
+			whole = true
 			defer sent.Clear() // A manifest whose upload has failed may still arrive, so its files stay.
 			return upload(filepath.Join(dir, manifestName))
 		},
@@ -71,7 +73,7 @@ func bucketTarget(ctx context.Context, open bucket.Opener, address, suffix strin
 			ctx := context.WithoutCancel(ctx)
 			if err := b.Delete(ctx, keys...); err != nil {
 				return fmt.Errorf("a part of the export may be left in %s: %w", address, err)
-			} else if err := b.Delete(ctx, claim); err != nil {
+			} else if err := b.Delete(ctx, claim); err != nil && !whole { // An export needs no right to delete.
 				return fmt.Errorf("the empty object %s is left in %s: %w", claim, address, err)
 			}
 			return nil

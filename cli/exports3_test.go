@@ -39,7 +39,7 @@ func TestAnExportsManifestNeverArrivesAfterItsFilesAreDeleted(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
 	store := new(membucket.Bucket)
 	store.Before(func(_ context.Context, verb, key string) error {
-		if verb == "Put" && key == manifestName {
+		if verb == "Put" && key == manifestName || verb == "Delete" && key == claimPrefix+"a" {
 			return errors.New("no answer")
 		}
 		return nil
@@ -52,5 +52,5 @@ func TestAnExportsManifestNeverArrivesAfterItsFilesAreDeleted(t *testing.T) {
 	require.NoError(t, to.tidy())
 	keys, err := bucket.Keys(t.Context(), store, "")
 	require.NoError(t, err)
-	require.Equal(t, []string{"rows"}, keys)
+	require.Equal(t, []string{"rows", claimPrefix + "a"}, keys)
 }
