@@ -212,10 +212,19 @@ func (cs *Consumers) Delete(u Update, v store.View, name string) error {
 		slot = max(slot, c.Own.Head)
 	}
 	if c.givesOutSlots() && cs.era.DatedShards == 0 {
-		u.Header.LogFloor = max(u.Header.LogFloor, slot+c.SlotShift+unackedSlots, c.Permitted)
+		u.Header.RaiseSlotFloor(max(slot+c.SlotShift+unackedSlots, c.Permitted))
 	}
 	u.DeleteConsumer(c.ID)
 	delete(cs.byName, name)
+	return nil
+}
+
+// Forget deletes a consumer in this shard alone, where a recovery has brought it back.
+func (cs *Consumers) Forget(u Update, v store.View, name string) error {
+	if c := cs.byName[name]; c != nil && c.Began < u.Header.Changes.LostAt {
+		c.Dropped = u.Header.Changes.Head
+		return cs.Delete(u, v, name)
+	}
 	return nil
 }
 

@@ -51,11 +51,19 @@ func (cs *Consumers) beginEra(u Update) {
 }
 
 func (cs *Consumers) noteLoss(u Update, loss store.Loss, slots uint64) {
-	u.Header.LogFloor += slots
+	u.Header.RaiseSlotFloor(u.Header.LogFloor + slots)
 	for _, c := range cs.byName {
 		cs.shift(u, c, slots)
 		c.Loss = max(c.Loss, loss)
 	}
+}
+
+// CountErasure returns the number of a new erasure. Nodes may remember numbers that a loss has taken from the shard, and would
+// take this one for done. A shard counts at most one a second, so it goes on from the date of the loss, in seconds.
+func CountErasure(h *store.Header) uint32 {
+	const latest = 4e9 // leaves room after a wrong date
+	h.Erasures = max(h.Erasures, uint32(min(LastLoss(&h.Changes)/1e6, latest))) + 1
+	return h.Erasures
 }
 
 func (cs *Consumers) putAll(u Update) {

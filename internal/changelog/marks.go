@@ -17,10 +17,10 @@ type Marked struct {
 
 // Mark stores nothing of a page from another timeline. Its position would lie past the end of that one, as if it had been lost.
 func (cs *Consumers) Mark(u Update, m Marking) (Marked, error) {
-	if c := cs.byName[m.Consumer.Name]; c == nil || c.ID != m.Consumer.ID {
-		return Marked{}, ErrUnknownConsumer
-	} else if m.Timeline != u.Header.Changes.Timeline {
+	if c := cs.byName[m.Consumer.Name]; m.Timeline != u.Header.Changes.Timeline { // Its consumer may be lost too.
 		return Marked{At: u.Header.Changes.Head}, nil
+	} else if c == nil || c.ID != m.Consumer.ID {
+		return Marked{}, ErrUnknownConsumer
 	} else if !c.Marked {
 		c.Marked = true
 		u.PutConsumer(c.Consumer)

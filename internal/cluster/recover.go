@@ -40,6 +40,9 @@ type Recovered struct {
 // Partial reports whether the shard may lack repos that it had, and nobody has accepted that.
 func (r Recovered) Partial() bool { return r.Refilling || r.Lacks != "" }
 
+// Outdated reports whether the shard's rows may still have what the mirror has since changed, such as its scope.
+func (r Recovered) Outdated() bool { return r.Closed && r.Refilling }
+
 // Recovered is zero for a shard that has had no recovery. It is cheap.
 func (c *Cluster) Recovered(shard int) Recovered { return c.view.Load().Recovered[shard] }
 

@@ -138,6 +138,7 @@ type Node struct {
 	backups  *backup.Source
 	recovery recoveryCall
 	refills  *refills
+	present  presentCall
 	absent   sync.Map // the shards that deal leaves out
 	stalls   stalls
 	work     workTimer
@@ -304,7 +305,7 @@ func (n *Node) wire() {
 	n.wireErasures()
 	n.announceLabelers = n.wireLabels()
 	n.register()
-	n.recovery, n.refills = n.registerRecovery(), n.registerRefills()
+	n.recovery, n.refills, n.present = n.registerRecovery(), n.registerRefills(), n.registerPresent()
 	n.frames = n.registerStreamCalls()
 	if cfg.Register != nil {
 		cfg.Register(n)
@@ -354,12 +355,14 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 	case <-ctx.Done():
 		return
 	}
-	if n.settings.ScopeHasChanged(s) {
-		n.cluster.Fail(settings.ErrMixedScope)
+	l, err := n.newLeader(s, lead)
+	switch {
+	case errors.Is(err, settings.ErrMixedScope):
+		n.cluster.Fail(err)
 		return
-	}
-	l, err := shard.New(n.env, s, lead, n.cluster.Overtaken)
-	if err == nil {
+	case err != nil && ctx.Err() != nil:
+		return
+	case err == nil:
 		n.leaders.Store(s, l)
 		var wg sync.WaitGroup
 		if !n.cfg.RelaysOnly {

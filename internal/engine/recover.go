@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -109,28 +108,7 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 		return report, err
 	}
 	n.introduce() // A copy may lack some repos of --dids.
-	return report, n.dropRevived(ctx)
-}
-
-// dropRevived drops the consumers that only a backup had.
-func (n *Node) dropRevived(ctx context.Context) error {
-	old := slices.DeleteFunc(n.PartialShards(), func(s int) bool { return !n.cluster.Recovered(s).Refilling })
-	if len(old) == 0 || len(old) == n.Shards() {
-		return nil
-	}
-	shards, err := n.calls.consumers.CallAll(ctx, none{})
-	current := map[string]bool{}
-	for s, consumers := range shards {
-		for _, c := range consumers {
-			current[c.Name] = current[c.Name] || !slices.Contains(old, s)
-		}
-	}
-	for name, isCurrent := range current {
-		if !isCurrent {
-			err = errors.Join(err, n.DropConsumer(ctx, name))
-		}
-	}
-	return err
+	return report, nil
 }
 
 // backupFor returns nil if none is needed. It marks the forks whose copies are older than the backup as having none.
@@ -167,3 +145,6 @@ func (n *Node) closedShards() map[int]cluster.Recovered {
 	}
 	return shards
 }
+
+// Recovering reports whether some shard is closed until `cluster recover` has ended.
+func (n *Node) Recovering() bool { return len(n.closedShards()) > 0 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -16,7 +17,8 @@ import (
 )
 
 // trustFile has the time at which this disk was last trusted, as a position. The shards can be told of that only
-// once they have leaders again, and the node may stop in between. So it tells them at every start, which does no harm.
+// once they have leaders again, and the node may stop in between. So it tells them at every start until all have heard.
+// It must not after that: a shard that has been recovered since would take it for news.
 const trustFile = "trusted.json"
 
 // TrustDisks is [cluster.Cluster.TrustDisks].
@@ -37,30 +39,55 @@ func (n *Node) noteTrust() error {
 	return nil
 }
 
+var errBadTrustFile = errors.New(trustFile + " is damaged")
+
+func (n *Node) readTrust() (at uint64, _ error) {
+	f, err := n.env.TempFS.Open(filepath.Join(n.cfg.Dir, trustFile))
+	if err == nil && errors.Join(json.NewDecoder(f).Decode(&at), f.Close()) != nil {
+		err = errBadTrustFile
+	}
+	return at, err
+}
+
 // recallTrust takes a note that is damaged for a new one.
 func (n *Node) recallTrust() error {
-	f, err := n.env.TempFS.Open(filepath.Join(n.cfg.Dir, trustFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	switch at, err := n.readTrust(); {
+	case err == nil:
+		n.tellOfTrust(at)
+	case errors.Is(err, errBadTrustFile):
+		return n.noteTrust()
+	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
-	var at uint64
-	if errors.Join(json.NewDecoder(f).Decode(&at), f.Close()) != nil {
-		return n.noteTrust()
-	}
-	n.tellOfTrust(at)
 	return nil
 }
 
 func (n *Node) tellOfTrust(at uint64) {
-	for shard := range n.Shards() {
-		n.wg.Go(func() {
-			for {
-				if _, err := n.calls.notePossibleLoss.Call(n.ctx, shard, at); err == nil || !syncx.Sleep(n.ctx, time.Second) {
-					return
+	n.wg.Go(func() {
+		var told sync.WaitGroup
+		for shard := range n.Shards() {
+			told.Go(func() {
+				for {
+					if _, err := n.calls.notePossibleLoss.Call(n.ctx, shard, at); err == nil || !syncx.Sleep(n.ctx, time.Second) {
+						return
+					}
 				}
-			}
-		})
+			})
+		}
+		if told.Wait(); n.ctx.Err() == nil {
+			n.forgetTrust(at)
+		}
+	})
+}
+
+// forgetTrust removes the note, unless it is a later one.
+func (n *Node) forgetTrust(told uint64) {
+	n.trusting.Lock()
+	defer n.trusting.Unlock()
+	if at, err := n.readTrust(); err != nil || at != told {
+		return
+	}
+	if err := errors.Join(n.env.TempFS.Remove(filepath.Join(n.cfg.Dir, trustFile)), replica.SyncDir(n.env.TempFS, n.cfg.Dir)); err != nil {
+		n.cfg.Logger.Warn("could not remove the note that the disk was trusted", "err", err)
 	}
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -114,6 +115,10 @@ func (n *Node) DropApp(ctx context.Context, name string, version int) error {
 				return fmt.Errorf("%w: version %d of app %s is part of the program of node %s; remove it there first", ErrInvalid, own, name, m.Name)
 			}
 		}
+	}
+	if n.Recovering() { // Its shards give no header, and may be waiting for this very drop.
+		_, err := n.calls.drop.CallAll(ctx, dropAppRequest{query.AppRef{Name: name, Version: version}, math.MaxUint32})
+		return err
 	}
 	return n.outlast(ctx, func(headers []store.Header) error {
 		reqs := map[int]dropAppRequest{}

@@ -92,7 +92,7 @@ func (s *Service) plan(ctx context.Context, w *pebbledb.Wipes) (leftOut error) {
 	for shard, count := range counts {
 		if err := s.dropAppRows(ctx, w, erasure{shard, count}); err != nil {
 			leftOut = errors.Join(leftOut, err)
-		} else if count > w.Done[shard] {
+		} else if count != w.Done[shard] { // After a loss, a lower one may count other erasures.
 			w.Doing[shard] = count
 		}
 	}

@@ -84,10 +84,17 @@ func (w *watchedTail) recall() {
 	}
 }
 
-func (w *watchedTail) noteErasures(count uint32) {
+// noteErasures keeps the highest count since the shard's last loss, which may have taken the count back.
+func (w *watchedTail) noteErasures(loss uint64, count uint32) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if count > w.erasures {
+	if loss > w.loss {
+		w.loss, w.erasures = loss, count
+		for p := range w.held {
+			close(p.recalled)
+		}
+		clear(w.held)
+	} else if loss == w.loss && count > w.erasures {
 		w.erasures = count
 		w.recall()
 	}

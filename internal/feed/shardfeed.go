@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -256,8 +257,13 @@ func (r *Reader[T]) askForRepos(l *shardFeed) {
 		}
 	}
 	l.granted.Store(math.MaxUint64)
+	req := l.req
 	r.sub.done.Go(func() {
 		position, err := r.sub.service.node.Grant(r.sub.ctx, l.shard, r.sub.name, upTo)
+		if errors.Is(err, changelog.ErrUnknownConsumer) { // Only a position can tell a drop from a loss.
+			_, judged := r.sub.service.node.ReadChanges(r.sub.ctx, l.shard, req)
+			err = cmp.Or(judged, err)
+		}
 		if err != nil {
 			r.sub.stop(fmt.Errorf("shard %d: %w", l.shard, err))
 		}

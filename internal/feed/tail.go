@@ -53,6 +53,7 @@ type watchedTail struct {
 	// held is the pages that wait for their readers, and erasures the shard's count. followed is set once that is kept up.
 	held     map[*heldPage]struct{}
 	erasures uint32
+	loss     uint64 // the last one that the count has been through
 	followed atomic.Bool
 }
 
@@ -158,7 +159,7 @@ func (sh *shared) follow(shard int) error {
 }
 
 func (sh *shared) take(shard int, more changelog.Tail) {
-	sh.tails[shard].noteErasures(more.Erasures)
+	sh.tails[shard].noteErasures(changelog.LastLoss(&more.Log), more.Erasures)
 	if err := sh.tails[shard].extend(more); err != nil {
 		sh.stop(fmt.Errorf("shard %d: %w", shard, err))
 	}

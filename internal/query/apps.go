@@ -5,6 +5,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // AppVersion describes a version of a Go app over all shards.
@@ -66,3 +68,12 @@ func (q *Service) Apps(ctx context.Context) ([]AppVersion, error) {
 
 // AwaitsPromotion reports whether the version is complete in all shards, and some have yet to be told.
 func (v AppVersion) AwaitsPromotion() bool { return !v.Loading && v.building > 0 }
+
+// AppsIn returns one shard's rows of the Go apps.
+func (q *Service) AppsIn(ctx context.Context, shard int) (rows []store.App, _ error) {
+	all, err := q.calls.apps.Call(ctx, shard, none{})
+	for _, s := range all {
+		rows = append(rows, s.App)
+	}
+	return rows, err
+}

@@ -113,6 +113,9 @@ func (s *Server) setCollections(r *http.Request) (any, error) {
 // dropApp, like byName, refuses what does not exist.
 func (s *Server) dropApp(r *http.Request) (any, error) {
 	name, version := r.PathValue("name"), r.PathValue("version")
+	if s.node.Recovering() && version == "" { // The apps cannot be listed.
+		return okReply, s.node.DropApp(r.Context(), name, engine.AllVersions)
+	}
 	all, err := s.node.Apps(r.Context())
 	if err != nil {
 		return nil, err

@@ -46,10 +46,19 @@ func evidenceIn(h store.Header) scopeEvidence {
 // scopeBy reads each shard's header in some way. One that cannot be read says nothing.
 func (s *Service) scopeBy(read func(shard int) (store.Header, error)) scopeEvidence {
 	found := scopeEvidence{ToldChosen: s.cfg.Chosen, ToldWhole: !s.cfg.Chosen}
+	var outdated scopeEvidence
+	allOutdated := true
 	for shard := range s.cfg.Cluster.Shards() {
-		if header, err := read(shard); err == nil {
-			found.add(evidenceIn(header))
+		r, into := s.cfg.Cluster.Recovered(shard), &found
+		if allOutdated = allOutdated && r.Refilling; r.Outdated() {
+			into = &outdated
 		}
+		if header, err := read(shard); err == nil {
+			into.add(evidenceIn(header))
+		}
+	}
+	if allOutdated { // Otherwise those are about to take the others' scope.
+		found.add(outdated)
 	}
 	return found
 }

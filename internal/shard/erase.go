@@ -67,8 +67,7 @@ func (l *Leader) finishErasures() error {
 	var count uint32
 	err = l.log.Commit(l.ctx, func(e *entry.Entry) {
 		changelog.Tick(&e.Header.Changes, time.Now()) // A replica that has reached the log's head then has none of the entries.
-		e.Header.Erasures++
-		count = e.Header.Erasures
+		count = changelog.CountErasure(e.Header)
 	})
 	if err != nil {
 		return err

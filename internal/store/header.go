@@ -34,7 +34,8 @@ type Header struct {
 	StreamedTo actor.Time `cbor:"140,keyasint,omitempty"`
 	HoleFrom   actor.Time `cbor:"141,keyasint,omitempty"`
 	HoleSeenAt actor.Time `cbor:"142,keyasint,omitempty"`
-	// LogFloor is above every position of a log that was dropped.
+	// AppFloor and LogFloor are described in floors.go.
+	AppFloor      uint64   `cbor:"170,keyasint,omitempty"`
 	LogFloor      uint64   `cbor:"7,keyasint,omitempty"`
 	DirectoryRead bool     `cbor:"8,keyasint,omitempty"`
 	Directory     string   `cbor:"9,keyasint,omitempty"` // a place before which every shard has the export

@@ -174,6 +174,7 @@ func (a *archived) restartAll() {
 	for _, n := range slices.Clone(a.nodes) {
 		cfg := a.configs[machineOf(n)]
 		cfg.FS = cfg.FS.(*memdisk.Disk).CrashClone(vfs.CrashCloneCfg{})
+		a.configs[machineOf(n)].FS = cfg.FS
 		a.kill(n)
 		cfg.Net = a.net.Process(machineOf(n))
 		configs = append(configs, cfg)

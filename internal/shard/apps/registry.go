@@ -197,7 +197,7 @@ func (r *Registry) newVersion(row store.App) *Version {
 
 func (r *Registry) add(e *entry.Entry, row store.App) *Version {
 	e.Header.LastApp++
-	row.ID, row.Start, row.Acked = e.Header.LastApp, e.Header.LogFloor+1, e.Header.LogFloor+1
+	row.ID, row.Start, row.Acked = e.Header.LastApp, e.Header.AppLogStart(), e.Header.AppLogStart()
 	row.Complete = e.Header.LastRepo == 0
 	// An app's first version in a new mirror has nothing to be built from, and nothing to fall back on.
 	// Later on, an empty shard cannot tell what the others hold.
@@ -231,7 +231,7 @@ func (r *Registry) Drop(ctx context.Context, name string, version int, upTo uint
 func (r *Registry) drop(e *entry.Entry, a *Version) {
 	r.stop(e, a)
 	r.update(e, a, func(row *store.App) { row.Dropping, row.Name = true, "" })
-	e.Header.LogFloor = max(e.Header.LogFloor, a.head)
+	e.Header.RaiseAppFloor(a.head)
 }
 
 // stop gives the app no more changes, and has its readers refused.

@@ -1,0 +1,97 @@
+package engine
+
+// The step that brings a recovered shard up to date. Its leader takes it before anything else, and the
+// recovery needs that leader to open the shard. See journal/what-goes-back-with-a-shard.md.
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/settings"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
+)
+
+// witnessPatience is how long a shard is waited for before the list is made again, since it may have been lost too.
+const witnessPatience = 10 * time.Second
+
+type presentCall = *rpc.Method[none, shard.Present]
+
+func (n *Node) registerPresent() presentCall {
+	return rpc.Register(n.cluster.Calls(), "shard.present", rpc.Leader, func(ctx context.Context, s int, _ none) (p shard.Present, err error) {
+		err = n.withLeader(ctx, s, func(context.Context, *shard.Leader) (err error) {
+			p, err = shard.ReadPresent(n.local(s))
+			return err
+		})
+		return p, err
+	})
+}
+
+// newLeader fails with [settings.ErrMixedScope] if the node must stop.
+func (n *Node) newLeader(s int, lead *replica.Lead) (_ *shard.Leader, err error) {
+	var present *shard.Present
+	if n.cluster.Recovered(s).Outdated() {
+		if present, err = n.askPresent(lead.Context()); present != nil {
+			err = present.PutScope(n.local(s), lead)
+		}
+	}
+	if err != nil {
+		return nil, err
+	} else if n.settings.ScopeHasChanged(s) {
+		return nil, settings.ErrMixedScope
+	}
+	l, err := shard.New(n.env, s, lead, n.cluster.Overtaken)
+	if err == nil && present != nil {
+		l.DropRevived(present)
+	}
+	return l, err
+}
+
+// askPresent returns nil if every shard has gone back.
+func (n *Node) askPresent(ctx context.Context) (*shard.Present, error) {
+	for {
+		var witnesses []int
+		for s := range n.Shards() {
+			if r := n.cluster.Recovered(s); !r.Refilling && (!r.Closed || n.cluster.ActiveVersion() >= version.Sixth) {
+				witnesses = append(witnesses, s)
+			}
+		}
+		if witnesses == nil {
+			return nil, nil
+		}
+		answers, all := make([]shard.Present, n.Shards()), shard.PresentOf(0, nil, nil)
+		asking, cancel := context.WithTimeout(ctx, witnessPatience)
+		err := errors.Join(syncx.Together(witnesses, func(s int) (err error) {
+			answers[s], err = n.presentIn(asking, s)
+			return err
+		})...)
+		if cancel(); err == nil {
+			for _, answer := range answers {
+				all.Add(answer)
+			}
+			return &all, nil
+		} else if !syncx.Sleep(ctx, time.Second) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// presentIn needs an open shard before [version.Sixth].
+func (n *Node) presentIn(ctx context.Context, s int) (shard.Present, error) {
+	if n.cluster.ActiveVersion() >= version.Sixth {
+		return n.present.Call(ctx, s, none{})
+	}
+	header, err := n.calls.header.Call(ctx, s, none{})
+	apps, appsErr := n.AppsIn(ctx, s)
+	listed, consumersErr := n.calls.consumers.Call(ctx, s, none{})
+	var consumers []store.Consumer
+	for _, c := range listed {
+		consumers = append(consumers, store.Consumer{Name: c.Name, Spec: c.Spec})
+	}
+	return shard.PresentOf(header.Scope, apps, consumers), errors.Join(err, appsErr, consumersErr)
+}
