@@ -49,4 +49,4 @@ checksum would not help with a lost sector. So the store writes each manifest tw
 It is used only if `data/synced` shows that it is whole, which it may not be after a power loss. A node's start does not read it, and still refuses the store.
 
 **Left.** A table whose index is lost takes its whole range of keys with it, since any of them may have a newer value there.
-A lost state also loses the repo's revision, so its host can serve an older one.
+A lost state also loses the repo's revision, so its host can serve an older one. ([Later](bugs/what-a-salvage-lost.md), the change log came to supply it, and the manifest's copy to be synced.)

@@ -3,7 +3,8 @@ package backup
 import (
 	"fmt"
 	"io"
-	"slices"
+
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // Combination is several backups of one cluster, such as the salvages of its disks and its last backup, with the best for each shard.
@@ -17,7 +18,6 @@ func Combine(chains []*Chain) (*Combination, error) {
 	first := chains[0].newest()
 	c := &Combination{info: first.Info, from: make([]*Chain, first.Shards)}
 	c.info.Base, c.info.Loss = nil, Loss{}
-	best := make([]grade, first.Shards)
 	for _, chain := range chains {
 		f := chain.newest()
 		if f.Cluster != first.Cluster || f.Shards != first.Shards {
@@ -25,17 +25,29 @@ func Combine(chains []*Chain) (*Combination, error) {
 		} else if c.info.DataFormat = max(c.info.DataFormat, f.DataFormat); f.Began.After(c.info.Began) {
 			c.info.Began = f.Began
 		}
-		for shard := range best {
+	}
+	for shard := range c.from {
+		grades := map[*Chain]grade{}
+		for _, chain := range chains {
+			f := chain.newest()
 			dump, err := f.dump(shard)
 			if err != nil {
 				return nil, fmt.Errorf("%s: shard %d: %w", f.Name(), shard, err)
 			}
-			if g := f.Loss.grade(shard, dump.Applied()); c.from[shard] == nil || g.compare(best[shard]) < 0 {
-				c.from[shard], best[shard] = chain, g
-			}
+			grades[chain] = f.Loss.grade(shard, dump.Applied())
 		}
+		best, err := fullest(chains, func(chain *Chain) grade { return grades[chain] }, func(chain *Chain) (store.Header, error) {
+			dumps, err := chain.dumps(shard)
+			if err != nil {
+				return store.Header{}, err
+			}
+			return headerAmong(wholeRows(dumps), shard)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("shard %d: %w", shard, err)
+		}
+		c.from[shard], c.info.Loss.Exclusions = best, c.info.Loss.Exclusions || grades[best].losesExclusions
 	}
-	c.info.Loss.Exclusions = slices.ContainsFunc(best, func(g grade) bool { return g.losesExclusions })
 	return c, nil
 }
 

@@ -15,14 +15,17 @@ type Loss struct {
 	// Repos counts those that lack some records.
 	Repos int      `json:"repos"`
 	First []string `json:"first"`
+	// Damaged has that count by shard.
+	Damaged map[int]int `json:"damaged,omitempty"`
 	// Holes counts the ranges of DIDs whose repos are left out. Forgotten counts the repos there that other rows name.
 	Holes          int      `json:"holes,omitempty"`
 	FirstHoles     []Hole   `json:"firstHoles,omitempty"`
 	Forgotten      int      `json:"forgotten,omitempty"`
 	FirstForgotten []string `json:"firstForgotten,omitempty"`
-	// Apps and Logs are the shards that lack the apps' rows, and the change log.
-	Apps []int `json:"apps,omitempty"`
-	Logs []int `json:"logs,omitempty"`
+	// Labels, Apps and Logs are the shards that lack the labels, the apps' rows, and the change log.
+	Labels []int `json:"labels,omitempty"`
+	Apps   []int `json:"apps,omitempty"`
+	Logs   []int `json:"logs,omitempty"`
 	// Empty are the shards that lack all their repos, and Behind those whose last writes are in a Raft log that could not be applied.
 	Empty  []int `json:"empty,omitempty"`
 	Behind []int `json:"behind,omitempty"`
@@ -50,22 +53,33 @@ func (l *Loss) add(shard int, s survivor) {
 }
 
 func (l *Loss) addShard(shard int, g grade, behind bool) {
-	for list, applies := range map[*[]int]bool{&l.Apps: g.losesApps, &l.Logs: g.losesLog, &l.Empty: g.empty, &l.Behind: behind && !g.empty, &l.Unlisted: g.losesExclusions || behind} {
+	for list, applies := range map[*[]int]bool{
+		&l.Apps: g.losesApps, &l.Logs: g.losesLog, &l.Labels: g.losesLabels && !g.empty,
+		&l.Empty: g.empty, &l.Behind: behind && !g.empty, &l.Unlisted: g.losesExclusions || behind,
+	} {
 		if applies {
 			*list = append(*list, shard)
 		}
+	}
+	if g.damagedRepos > 0 {
+		l.Damaged = maps.Collect(maps.All(l.Damaged))
+		l.Damaged[shard] = g.damagedRepos
 	}
 	l.Exclusions = len(l.Unlisted) > 0
 }
 
 func (l *Loss) grade(shard int, applied uint64) grade {
 	in := func(list []int) bool { return slices.Contains(list, shard) }
-	return grade{empty: in(l.Empty), applied: applied, losesExclusions: in(l.Unlisted) || l.Exclusions && l.Unlisted == nil, losesApps: in(l.Apps), losesLog: in(l.Logs)}
+	return grade{empty: in(l.Empty), applied: applied, harm: harm{
+		losesExclusions: in(l.Unlisted) || l.Exclusions && l.Unlisted == nil,
+		losesApps:       in(l.Apps), losesLabels: in(l.Labels), losesLog: in(l.Logs), damagedRepos: l.Damaged[shard],
+	}}
 }
 
 // withoutShards keeps only what is said of repos.
 func (l Loss) withoutShards() Loss {
 	l.Apps, l.Logs, l.Empty, l.Behind, l.Unlisted, l.Exclusions = nil, nil, nil, nil, nil, false
+	l.Labels, l.Damaged = nil, nil
 	return l
 }
 
@@ -93,11 +107,12 @@ func (l *Loss) Warnings() (lines []string) {
 		l.Repos, strings.Join(l.First, ", "))
 	say(len(l.Empty) > 0, "shards %v are empty, since no copy of them was found that could be read. Give `restore --with` a backup or another salvage that has them, "+
 		"or else their repos are fetched from the hosts again; a mirror of chosen repos needs its DIDs tracked again.", l.Empty)
-	say(len(l.Behind) > 0, "shards %v may lack the writes of their last minutes, since their Raft log could not be applied.", l.Behind)
+	say(len(l.Behind) > 0, "shards %v may lack the writes of their last minutes, since their Raft log could not be applied, or their latest copy is damaged.", l.Behind)
 	say(l.Holes > 0, "the repos in %d ranges of DIDs are left out: %s. After a restore the hosts' listings bring them back; a mirror of chosen repos needs its DIDs tracked again.",
 		l.Holes, strings.Join(ranges, "; "))
 	say(l.Forgotten > 0, "%d of those repos are known by name, and will be fetched again unless they are excluded: %s.", l.Forgotten, strings.Join(l.FirstForgotten, ", "))
 	say(len(l.Apps) > 0, "the apps' rows and logs in shards %v are left out. After a restore they are built anew, so whatever does not follow from the present records is lost.", l.Apps)
+	say(len(l.Labels) > 0, "any labels in shards %v are left out. After a restore they come back only if their labelers send them again.", l.Labels)
 	say(len(l.Logs) > 0, "the log of changes in shards %v is left out, so no consumer can be resumed. Each must have its repos replaced, or start again.", l.Logs)
 	say(l.Exclusions, "some orders to erase, untrack or hide may be lost, so this backup can be restored only with --exclusions.")
 	return lines

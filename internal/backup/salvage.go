@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -72,27 +71,6 @@ type survivor struct {
 	applied uint64 // may be 0 among equals
 	behind  bool   // see [replica.Stopped]
 	open    func(context.Context, shardbackup.Salvage) (io.ReadCloser, error)
-}
-
-// grade orders the copies of a shard.
-type grade struct {
-	empty                                bool
-	applied                              uint64
-	losesExclusions, losesApps, losesLog bool
-	forgotten, holes, damagedRepos       int
-}
-
-func (s survivor) grade() grade {
-	return grade{s.Headless, s.applied, s.LosesExclusions(), s.LosesApps(), s.LosesLog(), s.Forgotten, len(s.Holes), len(s.Copies)}
-}
-
-// compare puts the better first: any before an empty one, then the later, then the one that loses less.
-func (g grade) compare(other grade) int {
-	one := map[bool]int{true: 1}
-	harm := func(g grade) []int {
-		return []int{one[g.empty], -int(g.applied), one[g.losesExclusions], one[g.losesApps], g.forgotten, g.holes, g.damagedRepos, one[g.losesLog]}
-	}
-	return slices.Compare(harm(g), harm(other))
 }
 
 // soundest returns the one of some replicas that loses least.

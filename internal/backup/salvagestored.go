@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // mostManifests bounds how often a salvage writes its manifest because others have ended beside it.
@@ -37,7 +38,7 @@ func StoreSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (_
 			return Saved{}, nil, Loss{}, err
 		}
 		newest := offers[0]
-		sum, err := own.addTo(offers)
+		sum, err := own.addTo(ctx, a, offers)
 		if err != nil {
 			return Saved{}, nil, Loss{}, err
 		} else if written != "" && slices.EqualFunc(sum.Shards, newest.Shards, sameChain) {
@@ -81,7 +82,7 @@ func (o offer) fits(other offer) bool {
 
 func (o offer) grade(shard int) grade { return o.loss.grade(shard, o.Shards[shard].Last().Applied) }
 
-// uploadSalvage writes the shards of which it has more than the newest backup.
+// uploadSalvage writes the shards of which it may have more than the newest backup.
 func uploadSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (offer, error) {
 	in, err := newReader(salvage)
 	if err != nil {
@@ -97,7 +98,7 @@ func uploadSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (
 	id := max(archive.IDAt(in.Began), newest.ID.Next())
 	err = in.shards(func(shard int, stream io.Reader) error {
 		dump, err := replica.ReadDump(stream, uint16(shard))
-		if err != nil || newest.fits(offer{Manifest: m}) && in.Loss.grade(shard, dump.Applied()).compare(newest.grade(shard)) >= 0 {
+		if err != nil || newest.fits(offer{Manifest: m}) && !in.Loss.grade(shard, dump.Applied()).mayBeat(newest.grade(shard)) {
 			return err
 		}
 		m.Shards[shard] = archive.Chain{{Dir: archive.NewSalvageDir(shard, id), Began: in.Began, Applied: dump.Applied(), DataFormat: in.DataFormat}}
@@ -130,7 +131,7 @@ func offersSince(ctx context.Context, a *archive.Archive, before []archive.ID, w
 }
 
 // addTo takes each shard from the first of some others, or o, that has the most of it.
-func (o offer) addTo(others []offer) (offer, error) {
+func (o offer) addTo(ctx context.Context, a *archive.Archive, others []offer) (offer, error) {
 	sum := offer{new(*o.Manifest), o.loss.withoutShards()}
 	sum.Shards = nil
 	for shard := range o.Shards {
@@ -138,7 +139,12 @@ func (o offer) addTo(others []offer) (offer, error) {
 		if len(having) == 0 {
 			return sum, errors.New("the backup that the salvage was to add to is no longer the newest")
 		}
-		best := slices.MinFunc(having, func(a, b offer) int { return a.grade(shard).compare(b.grade(shard)) })
+		best, err := fullest(having, func(o offer) grade { return o.grade(shard) }, func(o offer) (store.Header, error) {
+			return storedHeader(ctx, a, shard, o.Shards[shard])
+		})
+		if err != nil {
+			return sum, fmt.Errorf("shard %d: %w", shard, err)
+		}
 		sum.Shards = append(sum.Shards, best.Shards[shard])
 		sum.loss.takeShard(shard, &best.loss)
 	}

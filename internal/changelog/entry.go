@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -131,6 +132,9 @@ func DecodeEntry(position uint64, row []byte) (e Entry, err error) {
 
 // DID returns the entry's repo, or "" if it has none.
 func (e *Entry) DID() string { return e.part.DID }
+
+// Rev is the repo's revision after the entry, or 0.
+func (e *Entry) Rev() atp.Rev { return e.part.Rev }
 
 // Hides reports whether the entry leaves its repo hidden or purged.
 func (e *Entry) Hides() bool { return e.form != formNotice && !e.part.Active }

@@ -12,7 +12,7 @@ import (
 )
 
 // Only the manifest orders the ingested tables, bounds those that have been cut, and ties tables to blob files. So no row can be
-// read without it, and a salvage needs a second one. That copy is never synced: the extentFile tells whether it is whole.
+// read without it, and a salvage needs a second one. The store works on if that copy fails: the extentFile tells whether it is whole.
 
 const copyPrefix = "manifest-copy-"
 
@@ -68,6 +68,22 @@ func (f *copiedFile) Write(p []byte) (int, error) {
 		_, f.err = f.copy.Write(slices.Clone(p)) // A file may change what it is given.
 	}
 	return f.File.Write(p)
+}
+
+func (f *copiedFile) Sync() error {
+	f.syncCopy()
+	return f.File.Sync()
+}
+
+func (f *copiedFile) SyncData() error {
+	f.syncCopy()
+	return f.File.SyncData()
+}
+
+func (f *copiedFile) syncCopy() {
+	if f.err == nil {
+		f.err = f.copy.SyncData()
+	}
 }
 
 func (f *copiedFile) Close() error {

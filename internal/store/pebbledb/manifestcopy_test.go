@@ -5,7 +5,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 func (d image) salvage(t *testing.T) (*pebble.DB, error) {
@@ -54,4 +57,23 @@ func TestACopyThatHasOutlivedItsManifestIsDeleted(t *testing.T) {
 	require.NotContains(t, d, stray)
 	name := d.last(manifestPrefix)
 	require.Equal(t, d[name], d[strings.Replace(name, manifestPrefix, copyPrefix, 1)])
+}
+
+func TestTheCopyOfTheManifestOutlastsAPowerCut(t *testing.T) {
+	t.Parallel()
+	o, disk := image{}.mount(t), memdisk.New()
+	o.FS, o.Dir = disk, "/data"
+	db, err := Open(o)
+	require.NoError(t, err)
+	require.NoError(t, db.Set(imageKey(0), nil, pebble.NoSync))
+	require.NoError(t, db.Flush())
+	o.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, db.Close())
+	d := imageOf(t, o)
+	db, err = d.flipped(d.last(manifestPrefix), 0).salvage(t)
+	require.NoError(t, err)
+	_, value, err := db.Get(imageKey(0))
+	require.NoError(t, err)
+	require.NoError(t, value.Close())
+	require.NoError(t, db.Close())
 }

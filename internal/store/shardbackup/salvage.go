@@ -9,12 +9,15 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
@@ -55,6 +58,9 @@ func (s *Survey) losesBoth() bool {
 
 // LosesExclusions reports whether an order about an account may be in no readable row.
 func (s *Survey) LosesExclusions() bool { return len(s.Holes) > 0 && s.lacks(kv.TagExclusion) }
+
+// LosesLabels reports whether a salvage must do without the labels.
+func (s *Survey) LosesLabels() bool { return s.Headless || s.lacks(kv.TagLabels) }
 
 // Salvage is a plan to save what a survey has found readable. Any other damage fails it.
 type Salvage struct {
@@ -142,9 +148,28 @@ func (w *salvager) writeRepos(ctx context.Context) {
 	}
 	forgotten, err := forgottenRepos(w.v, &w.Survey)
 	w.out.Fail(err)
+	revs, err := loggedRevs(ctx, w.v, forgotten)
+	w.out.Fail(err)
 	for _, did := range slices.Sorted(maps.Keys(forgotten)) {
-		w.beginAgain(did, forgotten[did])
+		w.beginAgain(did, forgotten[did], revs[did])
 	}
+}
+
+// loggedRevs returns the last revisions of some repos that can be read in the change log.
+func loggedRevs(ctx context.Context, v store.View, repos map[string][]store.Exclusion) (map[string]atp.Rev, error) {
+	revs := map[string]atp.Rev{}
+	if len(repos) == 0 {
+		return revs, nil
+	}
+	_, err := scanAround(v, v.Shard.Key(kv.TagChange), func(position, row []byte) error {
+		if e, err := changelog.DecodeEntry(binary.BigEndian.Uint64(position), row); err == nil {
+			if _, wanted := repos[e.DID()]; wanted && e.Rev() != 0 {
+				revs[strings.Clone(e.DID())] = e.Rev()
+			}
+		}
+		return ctx.Err()
+	})
+	return revs, err
 }
 
 // keepRange takes no step past the last DID, since that would read the damage.
@@ -192,8 +217,8 @@ func (w *salvager) copyAll(ctx context.Context, prefix kv.Key, mayBeDamaged bool
 	return true
 }
 
-// beginAgain writes a repo as if the mirror had only had the operator's orders about it.
-func (w *salvager) beginAgain(did string, lists []store.Exclusion) {
+// beginAgain writes a repo as if the mirror had only had the operator's orders about it. It takes no export from before rev.
+func (w *salvager) beginAgain(did string, lists []store.Exclusion, rev atp.Rev) {
 	r := &actor.Repo{State: store.NewState(), DID: did}
 	w.header.LastRepo++
 	r.ID = w.header.LastRepo
@@ -204,6 +229,7 @@ func (w *salvager) beginAgain(did string, lists []store.Exclusion) {
 		r.Untrack()
 	default:
 		r.Track(actor.World{Now: max(w.header.Clock, actor.At(w.Now)), Chosen: w.header.Scope == store.ChosenRepos})
+		r.Rev = rev
 	}
 	r.Hide(slices.Contains(lists, store.Hidden))
 	w.putState(r)

@@ -1,0 +1,106 @@
+package backup
+
+// Which copy of a shard has the most of it. See journal/the-fullest-copy.md.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/larkfeed/atmirror/internal/backup/archive"
+	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// grade is how late a copy is, and what it lacks.
+type grade struct {
+	empty   bool
+	applied uint64
+	harm
+}
+
+type harm struct {
+	losesExclusions, losesApps, losesLabels, losesLog bool
+	forgotten, holes, damagedRepos                    int
+}
+
+func (s survivor) grade() grade {
+	return grade{s.Headless, s.applied, harm{s.LosesExclusions(), s.LosesApps(), s.LosesLabels(), s.LosesLog(), s.Forgotten, len(s.Holes), len(s.Copies)}}
+}
+
+var oneIf = map[bool]int{true: 1}
+
+func (h harm) weights() []int {
+	return []int{oneIf[h.losesExclusions], oneIf[h.losesApps], h.forgotten, h.holes, h.damagedRepos, oneIf[h.losesLabels], oneIf[h.losesLog]}
+}
+
+func (g grade) lacksLessThan(other grade) bool {
+	return !g.empty && slices.Compare(g.weights(), other.weights()) < 0
+}
+
+// compare puts any before an empty one, then the later, then the one that lacks less.
+func (g grade) compare(other grade) int {
+	return cmp.Or(oneIf[g.empty]-oneIf[other.empty], cmp.Compare(other.applied, g.applied), slices.Compare(g.weights(), other.weights()))
+}
+
+// mayBeat reports whether [fullest] could prefer it to another.
+func (g grade) mayBeat(other grade) bool { return g.compare(other) < 0 || g.lacksLessThan(other) }
+
+// fullest returns the latest copy, unless that is damaged and an earlier one has more. It reads headers only then.
+func fullest[T any](copies []T, gradeOf func(T) grade, headerOf func(T) (store.Header, error)) (T, error) {
+	copies = slices.SortedStableFunc(slices.Values(copies), func(a, b T) int { return gradeOf(a).compare(gradeOf(b)) })
+	best := copies[0]
+	for _, earlier := range copies[1:] {
+		if !gradeOf(earlier).lacksLessThan(gradeOf(best)) {
+			continue
+		}
+		then, err := headerOf(earlier)
+		now, nowErr := headerOf(best)
+		if err = errors.Join(err, nowErr); err != nil {
+			return best, err
+		}
+		// While the later one has the apps' rows, it has what no host can give again.
+		if sameRepos(&then, &now) || gradeOf(best).losesApps && gradeOf(earlier).repos(&then) >= gradeOf(best).repos(&now) {
+			best = earlier
+		}
+	}
+	return best, nil
+}
+
+// sameRepos reports whether no repo has changed between two copies.
+func sameRepos(a, b *store.Header) bool {
+	return a.Changes.Era == b.Changes.Era && a.Changes.Bytes == b.Changes.Bytes && a.LastRepo == b.LastRepo
+}
+
+// repos counts those that a copy has whole, or knows to be inactive.
+func (g grade) repos(h *store.Header) int64 {
+	return h.Repos[store.InSync] + h.Repos[store.Behind] + h.Repos[store.Parked] + h.Repos[store.Inactive] - int64(g.forgotten+g.damagedRepos)
+}
+
+var errFound = errors.New("found")
+
+// headerAmong reads no further than it must.
+func headerAmong(rows replica.Rows, shard int) (h store.Header, err error) {
+	err = rows(func(batch []byte) error {
+		var found bool
+		if h, found = store.Shard(shard).HeaderIn(batch); found {
+			return errFound
+		}
+		return nil
+	})
+	if errors.Is(err, errFound) {
+		return h, nil
+	}
+	return h, err
+}
+
+func storedHeader(ctx context.Context, a *archive.Archive, shard int, chain archive.Chain) (store.Header, error) {
+	all := readParts(ctx, a, chain)
+	defer all.close()
+	dumps, err := all.dumps(shard)
+	if err != nil {
+		return store.Header{}, err
+	}
+	return headerAmong(wholeRows(dumps), shard)
+}
