@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -73,4 +75,37 @@ func (s *Source) forkHere(ctx context.Context, req forkRequest) error {
 	}
 	defer stream.Close()
 	return s.cluster.ForkHere(ctx, req.Shard, stream)
+}
+
+// CheckCopies reads each copy through that a plan is to go on from, where that would cost another copy.
+// For a damaged one it takes a sound one with the same writes. It refuses to let a sound older one go.
+func (s *Source) CheckCopies(ctx context.Context, plan *cluster.RecoveryPlan) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(checkedAtOnce)
+	for i := range plan.Forks {
+		g.Go(func() error { return s.checkCopy(ctx, plan, &plan.Forks[i]) })
+	}
+	return g.Wait()
+}
+
+func (s *Source) checkCopy(ctx context.Context, plan *cluster.RecoveryPlan, f *cluster.Fork) error {
+	equal, older := plan.Spares(*f)
+	if !f.HasCopy || len(equal)+len(older) == 0 {
+		return nil
+	}
+	for _, node := range slices.Concat([]cluster.NodeID{f.Node}, equal, older) {
+		found := s.survey.CallEach(ctx, []cluster.NodeID{node}, func(cluster.NodeID) int { return f.Shard })[0]
+		switch {
+		case found.Err != nil:
+			return fmt.Errorf("the copy of shard %d on %s could not be checked: %w", f.Shard, plan.Name(node), found.Err)
+		case len(found.Resp.Tags)+len(found.Resp.Holes)+len(found.Resp.Copies) > 0:
+		case slices.Contains(older, node):
+			return fmt.Errorf("%w: the latest copy of shard %d, on %s, is damaged, and would replace a sound older one on %s: "+
+				"switch one of them off and name it as lost, or salvage both", cluster.ErrRefused, f.Shard, plan.Name(f.Node), plan.Name(node))
+		default:
+			f.Node = node
+			return nil
+		}
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
@@ -22,6 +23,8 @@ const (
 	// claimWait is how long a node listens before it founds a cluster or serves
 	// alone. A cluster that has a member at its address calls sooner than that.
 	claimWait = 750 * time.Millisecond
+	// claimLife is how long such a call holds after its caller has ended, which may be for a restart.
+	claimLife = 30 * time.Second
 )
 
 // notYet is a reason to keep waiting.
@@ -61,8 +64,8 @@ func (c *Cluster) seek(ctx context.Context, mayFound bool) (*layout, error) {
 	if len(members) > 0 {
 		return c.joinThrough(ctx, members)
 	}
-	if claim := c.claim.Load(); claim != nil {
-		return nil, notYet{fmt.Errorf("cluster %s has a member at this address, but %s does not answer now", claim.Cluster, claim.Addr)}
+	if err := c.checkClaim(greetings); err != nil {
+		return nil, err
 	}
 	if err := c.allEmpty(greetings); err != nil {
 		return nil, err
@@ -84,6 +87,23 @@ func (c *Cluster) seek(ctx context.Context, mayFound bool) (*layout, error) {
 		}
 	}
 	return c.newCluster(greetings), nil
+}
+
+// checkClaim waits for a cluster that has called this node. It ceases to once no member has called for a while,
+// and the last one that did is known to have ended. One that is only silent may be cut off.
+func (c *Cluster) checkClaim(greetings []greeting) error {
+	claim := c.claim.Load()
+	if claim == nil {
+		return nil
+	}
+	ended := slices.ContainsFunc(greetings, func(g greeting) bool {
+		return g.at == claim.Addr && (g.err == nil && g.Cluster == "" || g.err != nil && strings.Contains(g.err.Error(), syscall.ECONNREFUSED.Error()))
+	})
+	if ended && time.Since(claim.at) > claimLife && c.claim.CompareAndSwap(claim, nil) {
+		c.log.Warn("a cluster that had a member at this address has stopped, so this node no longer waits for it", "cluster", claim.Cluster)
+		return nil
+	}
+	return notYet{fmt.Errorf("cluster %s has a member at this address, but %s does not answer now: if that cluster is gone for good, restart this node", claim.Cluster, claim.Addr)}
 }
 
 // allEmpty checks that the listed nodes, this one among them, can found a cluster together.

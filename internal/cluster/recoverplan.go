@@ -127,6 +127,24 @@ func (plan *RecoveryPlan) IsCurrent(shard int) bool {
 	return plan.copies[shard][plan.copies[shard].best()].Trusted
 }
 
+// Spares returns the other nodes with a whole copy of a fork's shard, which the fork would cost. Those in equal have all of its writes.
+func (plan *RecoveryPlan) Spares(f Fork) (equal, older []NodeID) {
+	all := plan.copies[f.Shard]
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		switch s := all[id]; {
+		case id == f.Node || s.Installing || s.Applied == 0:
+		case s.Last == all[f.Node].Last:
+			equal = append(equal, id)
+		default:
+			older = append(older, id)
+		}
+	}
+	return equal, older
+}
+
+// Name returns a member's name.
+func (plan *RecoveryPlan) Name(id NodeID) string { return plan.picture.names(id)[0] }
+
 func most(voters []NodeID, are func(NodeID) bool) bool {
 	return 2*len(slices.DeleteFunc(slices.Clone(voters), are)) < len(voters)
 }

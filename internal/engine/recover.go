@@ -97,6 +97,8 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 	list, err := n.exclusionsFor(ctx, order, len(plan.Forks)+len(n.closedShards()) > 0)
 	if err != nil || !order.Confirmed {
 		return report, err
+	} else if err := n.backups.CheckCopies(ctx, plan); err != nil {
+		return report, err
 	}
 	n.cfg.Logger.Warn("giving up nodes, and recovering their shards", "lost", report.Lost, "from_copy", report.FromCopy, "from_backup", report.FromBackup, "from_hosts", report.FromHosts)
 	if err := n.cluster.BeginRecovery(ctx, plan); err != nil {

@@ -1,18 +1,22 @@
 package virtual
 
 import (
+	"bytes"
+	"context"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
-var oldCopyStories = []func(*archived){plannedByAStaleNode, plannedOutOfReach, oldVotersAreUp, onlyAnOldCopy}
+var oldCopyStories = []func(*archived){plannedByAStaleNode, plannedOutOfReach, oldVotersAreUp, onlyAnOldCopy, damagedLatestCopy, calledByAClusterThatEnds}
 
 func TestRecoveryWithAnOldCopy(t *testing.T) { playSeeds(t, "TestOldCopyChild", len(oldCopyStories)) }
 
@@ -129,4 +133,48 @@ func onlyAnOldCopy(a *archived) {
 	require.Len(a.t, a.nodes[0].PartialShards(), a.cfg.Shards)
 	require.Len(a.t, report.MayBeOld, a.cfg.Shards)
 	a.within(10*time.Minute, "the refill", func() bool { return a.nodes[0].PartialShards() == nil })
+}
+
+// damagedLatestCopy leaves two copies of five. The later has a state that cannot be read.
+func damagedLatestCopy(a *archived) {
+	a.size, a.cfg.Shards, a.cfg.Replicas = 5, 1, 5
+	a.foundAndLoad()
+	time.Sleep(5 * time.Second)
+	a.kill(a.nodes[0])
+	a.commit(0, time.Minute)
+	order := a.lose(a.nodes[1:]...)
+	a.kill(a.nodes[0])
+	db, err := pebbledb.Open(pebbledb.Options{Dir: "/data/data", FS: a.configs[1].FS, Cache: pebbledb.NewCache(a.cfg.CacheBytes), Logger: a.cfg.Logger})
+	require.NoError(a.t, err)
+	require.NoError(a.t, db.Set([]byte("\x00\x00sdid:plc:other"), bytes.Repeat([]byte{0xff}, 30), pebble.NoSync))
+	require.NoError(a.t, db.Flush())
+	require.NoError(a.t, db.Close())
+	sound, damaged := a.boot(0), a.boot(1)
+	_, err = sound.Recover(a.ctx, order)
+	require.ErrorContains(a.t, err, "would replace a sound older one")
+	order.Lost = append(order.Lost, a.lose(damaged).Lost...)
+	a.recoverWhole(order)
+}
+
+// calledByAClusterThatEnds wipes a node that is to found a cluster while the old one still runs.
+func calledByAClusterThatEnds(a *archived) {
+	a.foundAndLoad()
+	a.lose(a.nodes[:2]...)
+	time.Sleep(5 * time.Second)
+	cfg, process, founded := a.configs[0], a.net.Process(0), make(chan *engine.Node, 1)
+	cfg.FS, cfg.Net, cfg.Join = memdisk.New(), process, []string{peerAddress(0)}
+	ctx, cancel := context.WithTimeout(a.ctx, 5*time.Minute)
+	defer cancel()
+	go func() { n, _ := engine.Start(ctx, cfg); founded <- n }()
+	time.Sleep(5 * time.Second)
+	mends := []func(){a.net.Cut(0, 2), a.net.Cut(2, 0)}
+	time.Sleep(2 * time.Minute)
+	require.Empty(a.t, founded, "the old cluster is only cut off")
+	a.killAll()
+	for _, mend := range mends {
+		mend()
+	}
+	n := <-founded
+	require.NotNil(a.t, n)
+	a.sockets[n] = process
 }
