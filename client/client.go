@@ -20,8 +20,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
@@ -140,8 +142,11 @@ func (r *Refusal) Error() string { return r.Name + ": " + r.Message }
 type Conn struct {
 	socket *websocket.Conn
 	stop   func() bool
-	inside bool         // the last change had More
-	text   bytes.Buffer // of the last message
+
+	reading sync.Mutex
+	ended   error        // why reading has ended
+	inside  bool         // the last change had More
+	text    bytes.Buffer // of the last message
 }
 
 // Dial connects to a node, given as HOST:PORT or as a URL. An empty cursor means
@@ -258,7 +263,16 @@ func explain(resp *http.Response) error {
 }
 
 // Next waits for a message. After an error the connection is of no further use.
-func (c *Conn) Next() (Message, error) {
+func (c *Conn) Next() (msg Message, _ error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	if c.ended == nil {
+		msg, c.ended = c.nextLocked()
+	}
+	return msg, c.ended
+}
+
+func (c *Conn) nextLocked() (Message, error) {
 	var msg struct {
 		Message
 		Error  string `json:"error"`
@@ -309,12 +323,29 @@ func (a arriving) Read(p []byte) (int, error) {
 	return a.text.Read(p)
 }
 
-// Ack tells the mirror that everything up to a cursor is done with.
+// Ack tells the mirror that everything up to a cursor is done with. If the node has ended the connection with a [Refusal], its error is that.
 func (c *Conn) Ack(cursor string) error {
 	if err := c.socket.SetWriteDeadline(time.Now().Add(patience)); err != nil {
 		return err
 	}
-	return c.socket.WriteJSON(map[string]string{"ack": cursor})
+	err := c.socket.WriteJSON(map[string]string{"ack": cursor})
+	if err == nil || os.IsTimeout(err) {
+		return err
+	} else if refusal, ok := errors.AsType[*Refusal](c.readToEnd()); ok {
+		return refusal
+	}
+	return err
+}
+
+// readToEnd passes over what is left of a broken connection, and returns how it ends.
+func (c *Conn) readToEnd() error {
+	defer time.AfterFunc(patience, func() { c.socket.Close() }).Stop()
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	for c.ended == nil {
+		_, c.ended = c.nextLocked()
+	}
+	return c.ended
 }
 
 // Close ends the connection.

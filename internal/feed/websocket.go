@@ -39,6 +39,11 @@ const (
 	// An ack may take maxAckBytes, and positionBytes more for each shard.
 	maxAckBytes   = 64 << 10
 	positionBytes = 128
+	// As a connection ends, acks count for lastAcksWait more. A refusal waits for refusalWait to be read.
+	lastAcksWait = time.Second
+	refusalWait  = time.Hour
+	// unavailable names the only error that is worth a retry.
+	unavailable = "Unavailable"
 )
 
 var (
@@ -90,20 +95,34 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		cancel(s.readAcks())
 	}()
 	// Break a write that is blocked on a consumer who does not read.
-	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, func() { conn.Close() }) })
+	closeSoon := func() { time.AfterFunc(lastAcksWait, func() { conn.Close() }) }
+	defer context.AfterFunc(r.Context(), closeSoon)()
+	context.AfterFunc(ctx, func() {
+		if name, _, _ := s.explain(context.Cause(ctx)); name == unavailable {
+			closeSoon()
+		}
+	})
 
 	cancel(s.run(ctx))
+	var closing sync.WaitGroup
+	closing.Go(func() {
+		select {
+		case <-hungUp:
+		case <-time.After(lastAcksWait):
+		}
+		if <-s.opened; s.sub != nil {
+			s.sub.Close()
+		}
+	})
 	if err = context.Cause(ctx); !errors.Is(err, errHungUp) {
 		h.Logger.Info("feed connection ended", "consumer", s.name, "reason", err)
 		s.sayWhy(err)
 	}
-	// Closing with acks unread would reset the connection, and lose the last message.
-	conn.SetReadDeadline(time.Now().Add(time.Second)) //nolint:errcheck // It fails only once closed.
+	// An ack to a closed socket resets the connection, and a consumer that is behind would try again in place of reading its refusal.
+	defer time.AfterFunc(refusalWait, func() { conn.Close() }).Stop()
 	<-hungUp
 	conn.Close()
-	if <-s.opened; s.sub != nil {
-		s.sub.Close()
-	}
+	closing.Wait()
 }
 
 type session struct {
@@ -348,9 +367,9 @@ func AfterTrust(consumer string) string {
 		"or, if it keeps no cursor and the disk was no old copy, run `atmirror consumers resume %[2]s`", changelog.ErrRewound, consumer)
 }
 
-// sayWhy sends the last message. Only "Unavailable" is worth a retry.
-func (s *session) sayWhy(err error) {
-	name, code, message := "Unavailable", websocket.ClosePolicyViolation, err.Error()
+// explain returns what a consumer is told of an error, and the code to close with.
+func (s *session) explain(err error) (name string, code int, message string) {
+	name, code, message = unavailable, websocket.ClosePolicyViolation, err.Error()
 	switch {
 	case errors.Is(err, ErrBadRequest), errors.Is(err, changelog.ErrTooManyConsumers), errors.Is(err, changelog.ErrSpecTooLarge):
 		name = "InvalidRequest"
@@ -380,6 +399,12 @@ func (s *session) sayWhy(err error) {
 	default:
 		code = websocket.CloseTryAgainLater
 	}
+	return name, code, message
+}
+
+// sayWhy sends the last message.
+func (s *session) sayWhy(err error) {
+	name, code, message := s.explain(err)
 	fields := map[string]any{"error": name, "message": message}
 	if lost, ok := errors.AsType[*LostError](err); ok && !s.foreign.Load() {
 		fields["lost"] = lost

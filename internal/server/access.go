@@ -75,10 +75,10 @@ func (a Access) granted(r *http.Request) level {
 	switch user, password, _ := r.BasicAuth(); {
 	case a.Password == "" || equalSecrets(user+":"+password, nodeapi.AdminUser+":"+a.Password):
 		return admin
+	case a.ReadPassword != "" && equalSecrets(password, a.ReadPassword): // Even if Tap's is the same.
+		return reader
 	case a.TapPassword != "" && equalSecrets(user+":"+password, nodeapi.AdminUser+":"+a.TapPassword) && isTaps(r):
 		return admin
-	case a.ReadPassword != "" && equalSecrets(password, a.ReadPassword):
-		return reader
 	}
 	return anyone
 }
