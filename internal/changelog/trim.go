@@ -17,6 +17,9 @@ type Retention struct {
 	Least time.Duration
 	// Held, if set, is a position after which all entries stay.
 	Held uint64
+	// These are what the caller knows better than the dates do. Young, if set, is a position from which on
+	// no entry has reached Age. The entries up to Settled have all reached Least.
+	Young, Settled uint64
 }
 
 // trimSteps is the part of a limit by which the log may pass it. Trimming in steps keeps range tombstones few.
@@ -26,7 +29,11 @@ const trimSteps = 32
 // log with its new Start and Trimmed, to be stored with w.
 func Trim(v store.View, w *store.Writes, log store.ChangeLog, keep Retention, now time.Time) (store.ChangeLog, error) {
 	var upTo uint64
-	if old := PositionAt(now.Add(-keep.Age)); old > log.Start+uint64(keep.Age.Microseconds())/trimSteps {
+	old := PositionAt(now.Add(-keep.Age))
+	if keep.Young != 0 {
+		old = min(old, keep.Young-1)
+	}
+	if old > log.Start+uint64(keep.Age.Microseconds())/trimSteps {
 		upTo = old
 	}
 	var err error
@@ -39,7 +46,7 @@ func Trim(v store.View, w *store.Writes, log store.ChangeLog, keep Retention, no
 			}
 			return size >= enough
 		})
-		upTo = max(upTo, min(log.Start+uint64(n), PositionAt(now.Add(-keep.Least))))
+		upTo = max(upTo, min(log.Start+uint64(n), max(keep.Settled, PositionAt(now.Add(-keep.Least)))))
 	}
 	if upTo = min(upTo, cmp.Or(keep.Held, log.Head)); upTo <= log.Start || err != nil {
 		return log, err

@@ -15,7 +15,7 @@ import (
 )
 
 func longSubject(i int) string {
-	return fmt.Sprintf("https://%04d.example/%s", i, strings.Repeat("x", 8100))
+	return fmt.Sprintf("https://%04d.example/%s", i, strings.Repeat("x", 8192))[:8192]
 }
 
 func TestAHistoryOfLongLabelsIsKept(t *testing.T) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -80,15 +81,17 @@ func (l *Leader) tendLog() error {
 	if err != nil {
 		return err
 	}
-	log := header.Changes
-	var acked, held uint64
+	log, date := header.Changes, l.env.Wall.Witnessed()
+	keep := l.logAge.retention(limits, logSighting{now, date, log.Head})
+	keep.Bytes = limits.Bytes / uint64(l.env.Shards)
+	var acked uint64
 	var needed bool
 	var ownLog string
 	var dropping map[string]uint64
 	l.log.Locked(func(*store.Header) {
 		acked, needed = l.consumers.Acked(log)
-		held = l.consumers.Held(now)
-		ownLog, dropping = l.consumers.OwnLogDue(max(log.Start, changelog.PositionAt(now.Add(-limits.Age)))), l.consumers.Dropping()
+		keep.Held = cmp.Or(l.consumers.Held(l.env.Wall.Agreed()), l.consumers.Held(now)) // A hold may be from before the clock went wrong.
+		ownLog, dropping = l.consumers.OwnLogDue(max(log.Start, keep.Young-1)), l.consumers.Dropping()
 	})
 	for name, ordered := range dropping {
 		if now.Sub(changelog.TimeOf(ordered)).Abs() > dropPatience {
@@ -108,8 +111,7 @@ func (l *Leader) tendLog() error {
 		return err
 	}
 	w := l.shard.NewWrites()
-	keep := changelog.Retention{Age: limits.Age, Bytes: limits.Bytes / uint64(l.env.Shards), Least: limits.Least, Held: held}
-	if log, err = changelog.Trim(l.view, w, log, keep, now); err != nil || w.Rows() == 0 {
+	if log, err = changelog.Trim(l.view, w, log, keep, date); err != nil || w.Rows() == 0 {
 		return err
 	}
 	return l.log.Commit(l.ctx, func(e *entry.Entry) {

@@ -56,6 +56,7 @@ type Leader struct {
 	runner        syncx.Runner         // of the repos' queues
 	consumers     *changelog.Consumers // guarded by the log's lock
 	acked         ackedPast
+	logAge        logAge
 	erasures      erasureRounds
 	writingLabels syncx.LongMutex
 	folds         chan foldRequest
