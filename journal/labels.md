@@ -30,3 +30,23 @@ Once a history has been read, reads go on while the labeler is down, and an aler
 ## The feed
 
 Labels are not in the change log, whose consumers hold repos at revisions. `/v1/labels` is a compacted log instead: each kept label has one position, so a cursor never lapses and nothing is trimmed.
+
+## The stream alone proves nothing
+
+Independent, model-run tests broke each guess above (`bugs/labels-*.md`). Five quiet seconds ended a history half way, a date ended it at once or never, and a number named another label after the labeler's restore.
+
+| To find the end (by reasoning; only the last was built) | Why not |
+|---|---|
+| A longer quiet | A busy labeler is never quiet, and a stall can have any length. |
+| The first frame of a connection with no cursor | A quiet labeler sends none, and one that takes no cursor for 0 would end the history at its first frame. |
+| A whole pass of `queryLabels` | Optional for a labeler, and over an hour for each million labels. It is now the check behind the stream, and holds up a first load only after `OutdatedCursor`. |
+| Bisecting for the head | About 30 connections, and the head moves. |
+| Asking for a cursor two seconds ahead of the reading | Chosen. `FutureCursor` bounds the head at a known time, with no pings and no dates. It costs two short connections for a small labeler, and one in about 20 s during a long history. |
+
+Three kinds of labeler cannot give that proof, and are judged by weaker evidence (`head.go`): one that never says `FutureCursor`, one whose last numbers name no readable frame, and one that allows a single connection.
+The first is still fooled by a pause of 25 s at the same frame on two connections. We see no way to tell that from an end.
+
+A changed or missing frame at the cursor has the whole history read again. Ozone deletes a label's row when it changes, so that can be needless. Keeping several marks would avoid it, but could not tell a deleted row from a
+restore. A second connection follows the newest labels meanwhile, so the cost is only work. Labels from that connection and from `queryLabels` need no new kind of batch: order does not matter, so they join the next one.
+
+The pass over `queryLabels` keeps its cursor in memory, because a labeler's cursor may name an account that is later erased. A new follower begins the pass again.

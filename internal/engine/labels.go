@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/labels"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -61,7 +63,7 @@ func (ls *labelling) noteWanted(_ context.Context, labelers []string) (none, err
 }
 
 func (ls *labelling) follow(ctx context.Context, did string) {
-	retries := backoff.NewExponentialBackOff()
+	follower, retries := ls.follower(did), backoff.NewExponentialBackOff()
 	retries.MaxInterval = 20 * time.Second
 	for wait := time.Duration(0); syncx.Sleep(ctx, wait); {
 		l := ls.n.firstLeader()
@@ -70,7 +72,7 @@ func (ls *labelling) follow(ctx context.Context, did string) {
 		}
 		leading, cancel := syncx.Within(ctx, l.Context())
 		began := time.Now()
-		if err := ls.follower(did).Follow(leading); leading.Err() == nil {
+		if err := follower.Follow(leading); leading.Err() == nil {
 			if time.Since(began) > retries.MaxInterval {
 				retries.Reset()
 			}
@@ -81,10 +83,14 @@ func (ls *labelling) follow(ctx context.Context, did string) {
 	}
 }
 
-func (ls *labelling) follower(did string) labels.Follower {
+func (ls *labelling) follower(did string) *labels.Follower {
 	n := ls.n
-	return labels.Follower{
+	return &labels.Follower{
 		Labeler: did, Logger: n.cfg.Logger, Date: n.env.Wall.Agreed, Resolve: n.resolver.Labeler, Shards: n.Shards(), ShardOf: n.cluster.ShardOf,
+		FormerKeys: n.resolver.FormerLabelKeys, Version: n.cluster.ActiveVersion,
+		Get: func(ctx context.Context, url string) (*http.Response, error) {
+			return n.hosts.Get(ctx, url, hosts.Busy)
+		},
 		Dial: func(ctx context.Context, url string) (*websocket.Conn, error) {
 			conn, _, err := n.hosts.OpenStream(ctx, machine.WebSocket{Dialer: websocket.Dialer{HandshakeTimeout: 20 * time.Second}}, url) //nolint:bodyclose // It comes closed.
 			return conn, err

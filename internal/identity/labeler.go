@@ -3,6 +3,7 @@ package identity
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -22,4 +23,22 @@ func (r *Resolver) Labeler(ctx context.Context, did string) (key verify.Key, hos
 		return "", "", fmt.Errorf("%s is no labeler: its document lacks the key #atproto_label or the service #atproto_labeler", did)
 	}
 	return key, host, nil
+}
+
+// FormerLabelKeys returns the keys with which a did:plc once signed labels, and when each was last replaced. Those that a recovery has struck out are not among them.
+func (r *Resolver) FormerLabelKeys(ctx context.Context, did string) (map[verify.Key]time.Time, error) {
+	ops, err := r.Operations(ctx, did, true)
+	replaced := map[verify.Key]time.Time{}
+	var last verify.Key
+	for _, op := range ops {
+		if op.Nullified {
+			continue
+		}
+		key := orEmpty(verify.ParseKey(op.labelKey))
+		if last != "" && key != last {
+			replaced[last] = op.Made
+		}
+		last = key
+	}
+	return replaced, err
 }

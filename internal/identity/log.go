@@ -21,6 +21,7 @@ type Operation struct {
 	// Nullified says that a recovery has struck it out.
 	Nullified bool
 	cid, prev string
+	labelKey  string
 }
 
 // Operations returns a did:plc's log, oldest first. It is empty if the directory does not serve it.
@@ -60,6 +61,7 @@ func readLog(did string, body io.Reader) (ops []Operation, err error) {
 		ops = append(ops, Operation{
 			Doc: parseOperation(line.operation), Made: line.made(), Nullified: gjson.GetBytes(text, "nullified").Type == gjson.True,
 			cid: gjson.GetBytes(text, "cid").Str, prev: strings.Clone(line.operation.Get("prev").Str),
+			labelKey: strings.Clone(line.operation.Get("verificationMethods.atproto_label").Str),
 		})
 	}
 	if _, err := in.Token(); err != nil {

@@ -26,6 +26,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/memnet"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 type label = labelstest.Label
@@ -39,6 +40,9 @@ type world struct {
 	t     *testing.T
 	net   *memnet.Network
 	nodes []*node
+	// Nodes start with these.
+	labelers []string
+	versions version.Range
 }
 
 type node struct {
@@ -60,6 +64,7 @@ func inAWorld(t *testing.T, nodes int, test func(*testing.T, *world)) {
 			time.Sleep(time.Hour)
 		})
 		w.Labeler = labelstest.Start(t, outside)
+		w.labelers = []string{w.DID}
 		for range nodes {
 			w.nodes = append(w.nodes, &node{disk: memdisk.New()})
 		}
@@ -76,7 +81,7 @@ func (w *world) start(i int, backup []byte) {
 	address := func(i, port int) string { return fmt.Sprintf("127.250.0.%d:%d", i+1, port) }
 	cfg := atmirror.Config{
 		Dir: "/data", Listen: address(i, 2480), PeerListen: address(i, 2481), Secret: "a secret for tests only", Shards: 3, CacheBytes: 1 << 20,
-		Relays: []string{"http://127.0.0.2:1"}, PLC: "http://127.0.0.3:1", Chosen: true, NoExclusions: true, Labelers: []string{w.DID},
+		Relays: []string{"http://127.0.0.2:1"}, PLC: "http://127.0.0.3:1", Chosen: true, NoExclusions: true, Labelers: w.labelers,
 		AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}, Logger: slog.New(slog.DiscardHandler),
 	}
 	for other := range w.nodes {
@@ -87,7 +92,7 @@ func (w *world) start(i int, backup []byte) {
 	}
 	n := w.nodes[i]
 	n.sockets = w.net.Process(i)
-	ctx := machine.With(context.Background(), machine.Machine{FS: n.disk, Net: n.sockets})
+	ctx := machine.With(context.Background(), machine.Machine{FS: n.disk, Net: n.sockets, Versions: w.versions})
 	if backup != nil {
 		assert.NoError(w.t, atmirror.Restore(ctx, cfg, bytes.NewReader(backup)))
 	}
@@ -107,7 +112,7 @@ func (w *world) call(path, body string) (int, []byte) {
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 		return w.net.Process(8).Dial(ctx, new(net.Dialer), address)
 	}}}
-	req, err := http.NewRequestWithContext(w.t.Context(), map[bool]string{true: "GET", false: "POST"}[body == ""], "http://"+w.nodes[0].Addr()+path, strings.NewReader(body))
+	req, err := http.NewRequestWithContext(w.t.Context(), map[bool]string{true: "GET", false: "POST"}[body == ""], "http://"+w.nodes[0].Addr()+path, strings.NewReader(strings.TrimSpace(body)))
 	require.NoError(w.t, err)
 	resp, err := client.Do(req)
 	require.NoError(w.t, err)

@@ -4,21 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
-	"strings"
-	"sync/atomic"
+	"net/http"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/gorilla/websocket"
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
-	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -27,11 +21,14 @@ const (
 	batchLabels, batchBytes = 2000, 1 << 20
 	// The labeler's document is read again each lookUpEvery, or within reportEvery of a label that is refused.
 	lookUpEvery = 5 * time.Minute
+	// A labeler that has not sent the place's frame again after resumeWithin no longer has it.
+	resumeWithin = 30 * time.Second
 )
 
 var (
 	errShardLacks = errors.New("a shard lacks earlier labels")
-	errMoved      = errors.New("the labeler has changed its key or its host")
+	errMoved      = errors.New("the labeler has changed its key or its host, or the cluster its version")
+	errRenumbered = errors.New("the labeler's numbers no longer name the same labels")
 )
 
 // Follower carries one labeler's stream to the shards. Two may run at once.
@@ -40,7 +37,13 @@ type Follower struct {
 	Logger  *slog.Logger
 	Date    func() time.Time
 	Resolve func(ctx context.Context, did string) (key verify.Key, host string, err error)
-	Dial    func(ctx context.Context, url string) (*websocket.Conn, error)
+	// FormerKeys returns a labeler's earlier keys, with when each was replaced.
+	FormerKeys func(ctx context.Context, did string) (map[verify.Key]time.Time, error)
+	// Dial and Get keep to the host's rate limit.
+	Dial func(ctx context.Context, url string) (*websocket.Conn, error)
+	Get  func(ctx context.Context, url string) (*http.Response, error)
+	// Version returns the cluster's.
+	Version func() int
 	// Yield waits while the node has no room for bulk work.
 	Yield func(context.Context) error
 
@@ -49,11 +52,39 @@ type Follower struct {
 	// Places and Send leave out the shards that have no leader. Send says for the others whether the batch followed their place.
 	Places func(ctx context.Context, labeler string) (map[int]Place, error)
 	Send   func(context.Context, map[int]Batch) (map[int]bool, error)
+
+	comparison comparison
+	// The last connection ended at lastSeq, where the stream had stood since movedAt.
+	lastSeq int64
+	movedAt time.Time
 }
 
-// Follow reads from the earliest of the shards' places, until something fails.
-func (f Follower) Follow(ctx context.Context) error {
+// source is what a run reads, and how.
+type source struct {
+	key  verify.Key
+	host string
+	// marked says that places have marks. A run without them may have missed labels, so none is continued with them.
+	marked bool
+}
+
+func (s source) name() string {
+	name := s.key.String() + " " + s.host
+	if s.marked {
+		name += " marked"
+	}
+	return name
+}
+
+func (f *Follower) canMark() bool { return f.Version() >= version.Sixth }
+
+func (f *Follower) lookUp(ctx context.Context) (source, error) {
 	key, host, err := f.Resolve(ctx, f.Labeler)
+	return source{key, host, f.canMark()}, err
+}
+
+// Follow reads from the earliest of the shards' places, until something fails. Call it again then.
+func (f *Follower) Follow(ctx context.Context) error {
+	src, err := f.lookUp(ctx)
 	if err != nil {
 		return err
 	}
@@ -61,10 +92,18 @@ func (f Follower) Follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	start := Place{Run: Run{key.String() + " " + host, rand.Uint64()}} //nolint:gosec // It need only differ.
-	if err = f.read(ctx, key, host, earliest(places, start)); errors.Is(err, errFutureCursor) {
-		f.Logger.Warn("a labeler has begun its sequence anew, so its stream is read again", "labeler", f.Labeler)
-		return f.read(ctx, key, host, start)
+	served := false
+	for _, p := range places {
+		served = served || p.HeardAt != 0
+	}
+	start := Place{Run: Run{src.name(), rand.Uint64()}} //nolint:gosec // It need only differ.
+	from := earliest(places, start)
+	if from == start {
+		f.comparison.owed.Store(true) // A shard may also have lost what only the listing has.
+	}
+	if err = f.read(ctx, src, from, served); errors.Is(err, errFutureCursor) || errors.Is(err, errRenumbered) {
+		f.Logger.Warn("a labeler's stream is read again from its start", "labeler", f.Labeler, "why", err)
+		return f.read(ctx, src, start, served)
 	}
 	return err
 }
@@ -76,137 +115,8 @@ func earliest(places map[int]Place, start Place) (at Place) {
 		if p.Run.Source != start.Run.Source || at != (Place{}) && p.Run != at.Run {
 			return start
 		} else if at == (Place{}) || p.Seq < at.Seq {
-			at = Place{Run: p.Run, Seq: p.Seq}
+			at = Place{Run: p.Run, Seq: p.Seq, Mark: p.Mark}
 		}
 	}
 	return cmp.Or(at, start)
-}
-
-// reading is the work of one connection.
-type reading struct {
-	Follower
-	key     verify.Key
-	began   time.Time
-	at      Place
-	sent    []int64 // by shard, where its last batch ended
-	pending map[int][]Received
-	count   int
-	bytes   int
-	live    bool // the history has been read
-	refused atomic.Bool
-	warn    rate.Sometimes
-}
-
-func (f Follower) read(ctx context.Context, key verify.Key, host string, from Place) error {
-	conn, err := f.Dial(ctx, fmt.Sprint(strings.Replace(host, "http", "ws", 1), "/xrpc/com.atproto.label.subscribeLabels?cursor=", from.Seq))
-	if err != nil {
-		return err
-	}
-	r := &reading{
-		Follower: f, key: key, began: f.Date(), at: from, sent: slices.Repeat([]int64{from.Seq}, f.Shards),
-		pending: map[int][]Received{}, warn: rate.Sometimes{Interval: time.Minute},
-	}
-	frames := make(chan frame)
-	g, ctx := errgroup.WithContext(ctx)
-	var ended error
-	g.Go(func() error {
-		defer close(frames)
-		ended = readFrames(ctx, conn, frames)
-		return nil
-	})
-	g.Go(func() error {
-		if err := r.carry(ctx, frames); err != nil {
-			return err
-		}
-		return ended
-	})
-	g.Go(func() error { return r.watchDocument(ctx, host) })
-	return g.Wait()
-}
-
-func (r *reading) watchDocument(ctx context.Context, host string) error {
-	for last := time.Now(); syncx.Sleep(ctx, reportEvery); {
-		if !r.refused.Swap(false) && time.Since(last) < lookUpEvery {
-			continue
-		}
-		if key, now, err := r.Resolve(ctx, r.Labeler); err == nil && (key != r.key || now != host) {
-			return errMoved
-		}
-		last = time.Now()
-	}
-	return nil
-}
-
-// carry returns nil once the frames have ended, and all are sent.
-func (r *reading) carry(ctx context.Context, frames <-chan frame) (err error) {
-	report := time.NewTicker(reportEvery)
-	defer report.Stop()
-	var due <-chan time.Time
-	for err = r.send(ctx, true); err == nil; {
-		select {
-		case f, more := <-frames:
-			if !more {
-				r.live = false // It may have been dead for a while.
-				return r.send(ctx, true)
-			}
-			wasLive := r.live
-			if r.take(f); r.live != wasLive {
-				err = r.send(ctx, true)
-			} else if r.count >= batchLabels || r.bytes >= batchBytes {
-				err = errors.Join(r.send(ctx, false), r.Yield(ctx))
-			} else if due == nil && r.count > 0 {
-				due = time.After(sendEvery)
-			}
-		case <-due:
-			due, err = nil, r.send(ctx, false)
-		case <-report.C:
-			err = r.send(ctx, true)
-		}
-	}
-	return err
-}
-
-func (r *reading) take(f frame) {
-	if f.Name == "OutdatedCursor" {
-		r.Logger.Warn("a labeler no longer has all its labels, so the mirror may lack some", "labeler", r.Labeler)
-	}
-	r.at.Seq, r.live, r.count = max(r.at.Seq, f.Seq), r.live || f.quiet, r.count+len(f.Labels)
-	for _, raw := range f.Labels {
-		var l Label
-		err := cbor.Unmarshal(raw, &l)
-		if err == nil {
-			err = l.verify(r.Labeler, r.key)
-		}
-		if err != nil {
-			r.refused.Store(true)
-			r.warn.Do(func() { r.Logger.Warn("a label is refused", "labeler", r.Labeler, "seq", f.Seq, "err", err) })
-			continue
-		}
-		s := r.ShardOf(l.account())
-		r.bytes += l.size()
-		r.pending[s] = append(r.pending[s], Received{l, f.Seq})
-		// A busy stream is never quiet. An old label may claim any time, but hardly one during this connection.
-		r.live = r.live || l.Created().After(r.began) && l.Created().Before(r.Date().Add(time.Minute))
-	}
-}
-
-// send gives a batch to the shards that have labels, or to all.
-func (r *reading) send(ctx context.Context, toAll bool) error {
-	at, batches := r.at, map[int]Batch{}
-	if r.live {
-		at.HeardAt = r.Date().Unix()
-	}
-	for s := range r.Shards {
-		if toAll || r.pending[s] != nil {
-			batches[s], r.sent[s] = Batch{r.Labeler, r.sent[s], at, r.pending[s], toAll}, at.Seq
-		}
-	}
-	r.pending, r.count, r.bytes = map[int][]Received{}, 0, 0
-	followed, err := r.Send(ctx, batches)
-	for _, follows := range followed {
-		if !follows {
-			return errShardLacks
-		}
-	}
-	return err
 }

@@ -1,6 +1,6 @@
 // Package labels follows moderation services' streams, and keeps their verified labels.
 //
-// A label lies in the shard of the account that it is about. For each labeler, subject and value only the newest is kept,
+// A label lies in the shard of the account that it is about. For each labeler, subject, version and value only the newest is kept,
 // whether it applies the value or retracts it. So labels can arrive twice, or in any order. Each shard also keeps its own place
 // in each stream, and the cure for any loss is to read again from the earliest of those.
 package labels
@@ -15,7 +15,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/verify"
 )
 
 // The protocol's limits.
@@ -42,6 +41,15 @@ func (s Signature) MarshalJSON() ([]byte, error) {
 	return json.Marshal(map[string]string{"$bytes": base64.RawStdEncoding.EncodeToString(s)})
 }
 
+// UnmarshalJSON implements [json.Unmarshaler].
+func (s *Signature) UnmarshalJSON(text []byte) (err error) {
+	var form map[string]string
+	if err = json.Unmarshal(text, &form); err == nil {
+		*s, err = base64.RawStdEncoding.DecodeString(strings.TrimRight(form["$bytes"], "="))
+	}
+	return err
+}
+
 var canonical, _ = cbor.CanonicalEncOptions().EncMode() // The options are the library's own.
 
 // Signed returns the bytes that the signature covers.
@@ -55,7 +63,8 @@ func encode(v any) []byte {
 	return data
 }
 
-func (l Label) verify(labeler string, key verify.Key) error {
+// check judges all but the signature.
+func (l Label) check(labeler string) error {
 	switch {
 	case l.Src != labeler:
 		return errors.New("it is another labeler's")
@@ -68,7 +77,7 @@ func (l Label) verify(labeler string, key verify.Key) error {
 	case l.Created().IsZero() || orZero(l.Exp) != "" && l.Expires().IsZero():
 		return errors.New("a time in it is malformed")
 	}
-	return key.Verify(l.Signed(), l.Sig)
+	return nil
 }
 
 // size is about that of its encoding.
@@ -102,7 +111,15 @@ func (l Label) holds(now time.Time) bool {
 }
 
 // Key orders labels, and is the same for those that replace each other.
-func (l Label) Key() string { return Exactly(l.URI) + l.Src + "\x00" + l.Val }
+func (l Label) Key() string {
+	if l.Version() == "" {
+		return l.BareKey()
+	}
+	return l.BareKey() + "\x00" + l.Version()
+}
+
+// BareKey is Key without the record's version. Rows that were written before cluster version 6 lie under it.
+func (l Label) BareKey() string { return Exactly(l.URI) + l.Src + "\x00" + l.Val }
 
 // Exactly returns the start of the keys of one subject's labels.
 func Exactly(uri string) string { return uri + "\x00" }

@@ -9,14 +9,19 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // ErrLoading means that an answer could lack labels.
 var ErrLoading = errors.New("the mirror has yet to read all the labels")
 
-// mostLookedAt bounds the rows that a shard reads for one page.
-const mostLookedAt = 2000
+func loading(labeler string) error { return fmt.Errorf("%w of %s", ErrLoading, labeler) }
+
+// mostLookedAt bounds the rows that a shard reads for one page. Its end is given to the reader, so it goes on over up to mostHidden of hidden accounts.
+const mostLookedAt, mostHidden = 2000, 8000
 
 // Query selects the labels that hold at some time.
 type Query struct {
@@ -41,10 +46,10 @@ type Page struct {
 func Find(v store.View, q Query, use func(bytes int) error) (page Page, _ error) {
 	for _, labeler := range q.Labelers {
 		if place, err := PlaceOf(v, labeler); err != nil || place.HeardAt == 0 {
-			return page, cmp.Or(err, fmt.Errorf("%w of %s", ErrLoading, labeler))
+			return page, cmp.Or(err, loading(labeler))
 		}
 	}
-	if err := checkNotDropped(v, q.Starts); err != nil {
+	if err := checkNotDropped(v, q); err != nil {
 		return page, err
 	}
 	after, looked := q.After, 0
@@ -55,20 +60,23 @@ func Find(v store.View, q Query, use func(bytes int) error) (page Page, _ error)
 		} else if start < after {
 			continue
 		}
-		err := v.ScanValues(v.Shard.LabelKey(kindLabel).Str(start), from, func(rest, value []byte) (err error) {
+		err := v.ScanValues(v.Shard.LabelKey(kindLabel).Str(start), from, func(_, value []byte) (err error) {
 			var row kept
 			if err := decode(value, &row); err != nil {
 				return err
 			}
-			shown := row.Label.holds(q.Now) && slices.Contains(q.Labelers, row.Label.Src)
-			if shown {
+			after, looked = row.Label.Key(), looked+1
+			wanted, shown := row.Label.holds(q.Now) && slices.Contains(q.Labelers, row.Label.Src), false
+			if wanted || looked >= mostLookedAt {
 				shown, err = isShown(v, row.Label.account(), q.Public)
 			}
-			if shown && err == nil {
+			if wanted && shown && err == nil {
 				page.Labels, err = append(page.Labels, row.Label), use(len(value))
 			}
-			if after, looked = start+string(rest), looked+1; len(page.Labels) == q.Limit || looked == mostLookedAt {
+			if shown && (len(page.Labels) == q.Limit || looked >= mostLookedAt) {
 				page.End = after
+			} else if looked >= mostLookedAt+mostHidden {
+				page.End = pastAccount(row.Label)
 			}
 			return cmp.Or(err, store.StopUnless(page.End == ""))
 		})
@@ -79,23 +87,12 @@ func Find(v store.View, q Query, use func(bytes int) error) (page Page, _ error)
 	return page, nil
 }
 
-// checkNotDropped covers the moments between the end of an account's erasure and the next batch.
-func checkNotDropped(v store.View, starts []string) error {
-	check := func(did string) error {
-		if erased, err := isErased(v, did); erased || err != nil {
-			return err
-		}
-		return ErrLoading
+// pastAccount returns a key after l's and all of its account's beside it, which tells nothing of l but the account.
+func pastAccount(l Label) string {
+	if records := "at://" + l.account() + "/"; strings.HasPrefix(l.URI, records) {
+		return records + "\xff"
 	}
-	for _, start := range starts {
-		did, one := AccountOf(start)
-		if !one {
-			return v.ScanValues(v.Shard.LabelKey(kindDropped), nil, func(did, _ []byte) error { return check(string(did)) })
-		} else if _, err := v.Get(v.Shard.LabelKey(kindDropped).Str(did), func([]byte) error { return check(did) }); err != nil {
-			return err
-		}
-	}
-	return nil
+	return Exactly(l.URI) + "\xff"
 }
 
 func isShown(v store.View, did string, public bool) (bool, error) {
@@ -111,22 +108,42 @@ type Change struct {
 	// Label is nil if its account has been erased.
 	Label    *Label
 	Position uint64
+	Era      uint32 `cbor:",omitempty"`
+}
+
+// Cursor is a reader's place in a shard's changes.
+type Cursor struct {
+	Position uint64
+	// Era names the shard's last loss of writes, after which a position can be given again. It is 0 before [version.Sixth].
+	Era uint32
+}
+
+func eraOf(h store.Header) uint32 {
+	if h.Format < version.Sixth {
+		return 0
+	}
+	return uint32(xxhash.Sum64String(fmt.Sprint(h.Changes.Era, h.Changes.LostAt, h.Changes.Trusted))) | 1
 }
 
 // Changes returns a shard's labels after a position, with those that retract or have expired.
-// If the shard has lost that position, it begins again.
-func Changes(v store.View, after uint64, limit int, use func(bytes int) error) (changes []Change, _ error) {
+// If the shard may have lost that position, it begins again.
+func Changes(v store.View, from Cursor, limit int, use func(bytes int) error) (changes []Change, _ error) {
+	header, err := v.Header()
+	if err != nil {
+		return nil, err
+	}
+	after, era := from.Position, eraOf(header)
 	if head, err := get[uint64](v, v.Shard.LabelKey(kindHead)); err != nil {
 		return nil, err
-	} else if after > head {
+	} else if after > head || from.Era != 0 && from.Era != era {
 		after = 0
 	}
-	err := v.ScanValues(v.Shard.LabelKey(kindChange), binary.BigEndian.AppendUint64(nil, after+1), func(_, key []byte) error {
+	err = v.ScanValues(v.Shard.LabelKey(kindChange), binary.BigEndian.AppendUint64(nil, after+1), func(_, key []byte) error {
 		row, err := get[kept](v, v.Shard.LabelKey(kindLabel).Str(string(key)))
 		if err != nil {
 			return err
 		}
-		change := Change{&row.Label, row.Position}
+		change := Change{&row.Label, row.Position, era}
 		erased, err := isErased(v, row.Label.account())
 		if erased {
 			change.Label = nil

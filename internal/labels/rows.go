@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // The kinds of a shard's rows. They share one tag, so a salvage that loses any loses the places too.
@@ -18,7 +19,7 @@ const (
 	kindChange  = 'c' // position -> Label.Key, for each kept label
 	kindHead    = 'h' // -> the last position
 	kindPlace   = 'p' // labeler -> Place
-	kindDropped = 'd' // the DID of an erased account whose labels were dropped
+	kindDropped = 'd' // DID -> dropped
 )
 
 // Run is one reading of a labeler's stream from its start, which may take many connections.
@@ -34,9 +35,11 @@ type Place struct {
 	Seq int64
 	// HeardAt is when the shard last had all that the labeler had sent, in Unix seconds, or 0 if it never has.
 	HeardAt int64
+	// Mark tells the frame at Seq from another with that number. It is 0 before [version.Sixth].
+	Mark uint64 `cbor:",omitempty"`
 }
 
-// Received is a label with the sequence number of its frame, which orders those of one time.
+// Received is a label with the sequence number of its frame, which orders those of one time. It is 0 for one from queryLabels.
 type Received struct {
 	Label Label
 	Seq   int64
@@ -94,104 +97,94 @@ func PlaceOf(v store.View, labeler string) (Place, error) {
 	return get[Place](v, v.Shard.LabelKey(kindPlace).Str(labeler))
 }
 
-func isErased(v store.View, did string) (bool, error) {
-	return v.IsExcluded(store.Excluded{In: store.Erased, Name: did})
-}
-
-// Apply writes a batch, unless the shard lacks something from before it. v must show all earlier writes of labels.
-func Apply(v store.View, w *store.Writes, b Batch, now time.Time) (follows bool, _ error) {
-	if b.ToAll {
-		if lacks, err := startOverForUnerased(v, w); lacks || err != nil {
-			return false, err
-		}
-	}
+// Apply writes a batch in the shard's format, unless the shard lacks something from before it. v must show all earlier writes of labels.
+func Apply(v store.View, w *store.Writes, b Batch, now time.Time, format int) (follows bool, _ error) {
 	place, err := PlaceOf(v, b.Labeler)
 	if err != nil || b.After != 0 && (place.Run != b.Place.Run || place.Seq < b.After) {
 		return false, err
 	}
-	b.Place.HeardAt = cmp.Or(b.Place.HeardAt, place.HeardAt)
-	w.Set(v.Shard.LabelKey(kindPlace).Str(b.Labeler), encode(b.Place))
-
-	newest := map[string]Received{}
-	for _, r := range b.Labels {
-		if other, ok := newest[r.Label.Key()]; !ok || r.compare(other) >= 0 {
-			newest[r.Label.Key()] = r
-		}
-	}
-	head, err := get[uint64](v, v.Shard.LabelKey(kindHead))
-	if err != nil || len(newest) == 0 {
-		return true, err
-	}
-	// Positions follow the clock, so that a restored shard does not give out those that it has lost.
-	head = max(head, uint64(max(now.UnixMicro(), 0)))
-	for _, key := range slices.Sorted(maps.Keys(newest)) {
-		head++
-		if err := put(v, w, kept{newest[key], head}); err != nil {
+	if b.ToAll {
+		if startsOver, err := regainDropped(v, w, b, place, format); startsOver || err != nil {
 			return false, err
 		}
 	}
-	w.Set(v.Shard.LabelKey(kindHead), encode(head))
-	return true, nil
+	if b.Place.Run == place.Run && b.Place.Mark == 0 && place.Mark != 0 { // It is a part, which leaves the place as it is.
+		b.Place = place
+	}
+	b.Place.HeardAt = cmp.Or(b.Place.HeardAt, place.HeardAt)
+	w.Set(v.Shard.LabelKey(kindPlace).Str(b.Labeler), encode(b.Place))
+	return true, putAll(v, w, b, now, format)
 }
 
-func put(v store.View, w *store.Writes, row kept) error {
-	if erased, err := isErased(v, row.Label.account()); erased || err != nil {
-		w.Set(v.Shard.LabelKey(kindDropped).Str(row.Label.account()), nil)
-		return err
+func putAll(v store.View, w *store.Writes, b Batch, now time.Time, format int) error {
+	keyOf, newest, moved := Label.BareKey, map[string]Received{}, map[string]kept{}
+	if format >= version.Sixth {
+		keyOf = Label.Key
 	}
-	k := v.Shard.LabelKey(kindLabel).Str(row.Label.Key())
-	old, err := get[kept](v, k)
-	if err != nil {
-		return err
-	} else if old.Position != 0 {
-		// The same label comes with another signature once the labeler has changed its key.
-		if order := row.compare(old.Received); order < 0 || order == 0 && slices.Equal(row.Label.Sig, old.Label.Sig) {
-			return nil
+	for _, r := range b.Labels {
+		if other, ok := newest[keyOf(r.Label)]; !ok || r.compare(other) >= 0 {
+			newest[keyOf(r.Label)] = r
 		}
-		w.Delete(v.Shard.LabelKey(kindChange).U64(old.Position))
 	}
-	w.Set(k, encode(row))
-	w.Set(v.Shard.LabelKey(kindChange).U64(row.Position), []byte(row.Label.Key()))
-	return nil
-}
-
-// Erase deletes the labels of an account and of its records.
-func Erase(v store.View, w *store.Writes, did string) error {
-	for _, start := range []string{Exactly(did), Exactly("at://" + did), "at://" + did + "/"} {
-		found := false
-		err := v.ScanValues(v.Shard.LabelKey(kindLabel).Str(start), nil, func(_, value []byte) error {
-			var row kept
-			err := decode(value, &row)
-			w.Delete(v.Shard.LabelKey(kindLabel).Str(row.Label.Key()))
-			w.Delete(v.Shard.LabelKey(kindChange).U64(row.Position))
-			found = true
-			return cmp.Or(err, store.StopUnless(w.Len() < ErasedAtOnce))
-		})
-		if found {
-			w.Set(v.Shard.LabelKey(kindDropped).Str(did), nil)
+	last, err := get[uint64](v, v.Shard.LabelKey(kindHead))
+	if err != nil || len(newest) == 0 {
+		return err
+	}
+	// Positions follow the clock, so that a restored shard seldom gives out those that it has lost. Cursors without an era rely on that.
+	last = max(last, uint64(max(now.UnixMicro(), 0)))
+	for _, key := range slices.Sorted(maps.Keys(newest)) {
+		last++
+		l := newest[key].Label
+		erased, err := isErased(v, l.account())
+		if erased {
+			err = noteDropped(v, w, l.account(), []string{b.Labeler}, format)
+		} else if err == nil && format >= version.Sixth {
+			err = moveBare(v, w, l.BareKey(), moved)
+		}
+		if !erased && err == nil {
+			err = put(v, w, key, kept{newest[key], last}, moved)
 		}
 		if err != nil {
 			return err
 		}
 	}
+	w.Set(v.Shard.LabelKey(kindHead), encode(last))
 	return nil
 }
 
-// ErasedAtOnce is about how many bytes [Erase] lets w have. If it has so many, commit it and call again.
-const ErasedAtOnce = 256 << 10
-
-// startOverForUnerased forgets the shard's places if an account whose labels were dropped is no longer erased.
-func startOverForUnerased(v store.View, w *store.Writes) (found bool, _ error) {
-	err := v.ScanValues(v.Shard.LabelKey(kindDropped), nil, func(did, _ []byte) error {
-		erased, err := isErased(v, string(did))
-		if !erased {
-			w.Delete(v.Shard.LabelKey(kindDropped).Str(string(did)))
-			found = true
-		}
-		return cmp.Or(err, store.StopUnless(w.Len() < ErasedAtOnce))
-	})
-	if places := v.Shard.LabelKey(kindPlace); found {
-		w.DeleteRange(places, places.End())
+// put stores a label unless a newer one is there. moved has the rows that w has given another key.
+func put(v store.View, w *store.Writes, key string, row kept, moved map[string]kept) (err error) {
+	k := v.Shard.LabelKey(kindLabel).Str(key)
+	old, known := moved[key]
+	if !known {
+		old, err = get[kept](v, k)
 	}
-	return found, err
+	if err != nil {
+		return err
+	} else if old.Position != 0 {
+		// The same label comes in the stream with another signature once the labeler has changed its key.
+		if order := row.compare(old.Received); order < 0 || order == 0 && (row.Seq == 0 || slices.Equal(row.Label.Sig, old.Label.Sig)) {
+			return nil
+		}
+		w.Delete(v.Shard.LabelKey(kindChange).U64(old.Position))
+	}
+	write(w, key, row)
+	return nil
+}
+
+func write(w *store.Writes, key string, row kept) {
+	w.Set(w.Shard.LabelKey(kindLabel).Str(key), encode(row))
+	w.Set(w.Shard.LabelKey(kindChange).U64(row.Position), []byte(key))
+}
+
+// moveBare gives a row that lies under a bare key its own. That precedes any write beside it, so rows are always in the order of [Label.Key].
+func moveBare(v store.View, w *store.Writes, bare string, moved map[string]kept) error {
+	k := v.Shard.LabelKey(kindLabel).Str(bare)
+	row, err := get[kept](v, k)
+	if _, done := moved[bare]; err == nil && !done && row.Label.Version() != "" {
+		w.Delete(k)
+		write(w, row.Label.Key(), row)
+		moved[bare], moved[row.Label.Key()] = kept{}, row
+	}
+	return err
 }

@@ -1,11 +1,16 @@
 package labels
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/fxamacker/cbor/v2"
 	"github.com/gorilla/websocket"
 
@@ -17,7 +22,7 @@ const (
 	pingEvery      = 2 * time.Second
 	// A connection that gives no sign for silenceLimit is dead. Some labelers answer no ping, and send their own each minute.
 	silenceLimit = 90 * time.Second
-	// A labeler that answers or sends pings, and has sent no frame for quietFor, has sent all that it has.
+	// A labeler that answers or sends pings, and has sent no frame for quietFor, seems to have sent all that it has.
 	quietFor = 5 * time.Second
 )
 
@@ -30,9 +35,33 @@ type frame struct {
 	Error  string            `cbor:"error"`
 	Name   string            `cbor:"name"` // of a notice
 	quiet  bool
+	// unreadable says why the frame's labels are lost, if they are.
+	unreadable error
 }
 
-// readFrames closes the connection at its end. The protocol does not say where a history ends, so quiet stands in for that.
+// mark tells the frame from another with its number, and is not 0. It leaves out the signatures, which a labeler may make anew.
+func (f frame) mark() uint64 {
+	sum := xxhash.New()
+	for _, raw := range f.Labels {
+		var l Label
+		_ = cbor.Unmarshal(raw, &l) // A malformed one counts as far as it can be read.
+		fmt.Fprintln(sum, l.Key(), l.Created().UnixMilli(), orZero(l.Neg))
+	}
+	return sum.Sum64() | 1
+}
+
+// noCursor asks for the frames from now on.
+const noCursor = -1
+
+func streamURL(host string, cursor int64) string {
+	url := strings.Replace(host, "http", "ws", 1) + "/xrpc/com.atproto.label.subscribeLabels"
+	if cursor == noCursor {
+		return url
+	}
+	return fmt.Sprint(url, "?cursor=", cursor)
+}
+
+// readFrames closes the connection at its end.
 func readFrames(ctx context.Context, conn *websocket.Conn, frames chan<- frame) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -56,7 +85,6 @@ func readFrames(ctx context.Context, conn *websocket.Conn, frames chan<- frame) 
 		}
 	}
 	var waitingSince time.Duration
-	conn.SetReadLimit(mostFrameBytes)
 	conn.SetPongHandler(func(echo string) error {
 		// The ping's own time counts, since this node may have been held up before it read the answer.
 		pinged, err := time.ParseDuration(echo)
@@ -73,14 +101,36 @@ func readFrames(ctx context.Context, conn *websocket.Conn, frames chan<- frame) 
 			return err
 		}
 		waitingSince = time.Since(opened)
-		_, data, err := conn.ReadMessage()
-		if err == nil {
-			f, err = parseFrame(data)
-		}
-		if err != nil {
+		var err error
+		if f, err = readFrame(conn); err != nil {
 			return err
 		}
 	}
+}
+
+// readFrame passes over what it cannot read, since the next connection would only meet it again.
+func readFrame(conn *websocket.Conn) (frame, error) {
+	_, message, err := conn.NextReader()
+	if err != nil {
+		return frame{}, err
+	}
+	data, err := io.ReadAll(io.LimitReader(message, mostFrameBytes+1))
+	if err != nil {
+		return frame{}, err
+	} else if len(data) > mostFrameBytes {
+		_, err = io.Copy(io.Discard, message)
+		return frame{Seq: leadingSeq(data), unreadable: errors.New("a frame is too long")}, err
+	}
+	return parseFrame(data)
+}
+
+// leadingSeq returns the number of a frame that cannot be read, or 0. The protocol's order of keys puts it first.
+func leadingSeq(data []byte) (seq int64) {
+	body, _ := cbor.UnmarshalFirst(data, new(cbor.RawMessage)) // There is none after a malformed head.
+	if value, ok := bytes.CutPrefix(body[min(1, len(body)):], []byte("\x63seq")); ok {
+		_, _ = cbor.UnmarshalFirst(value, &seq) // It stays 0.
+	}
+	return seq
 }
 
 // parseFrame gives an empty frame for one of an unknown kind.
@@ -95,7 +145,7 @@ func parseFrame(data []byte) (f frame, _ error) {
 	}
 	switch {
 	case err != nil:
-		return f, fmt.Errorf("a malformed frame: %w", err)
+		return frame{Seq: cmp.Or(f.Seq, leadingSeq(data)), unreadable: fmt.Errorf("a malformed frame: %w", err)}, nil
 	case f.Error == "FutureCursor":
 		return f, errFutureCursor
 	case head.Op == -1:

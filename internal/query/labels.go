@@ -23,6 +23,7 @@ type labelReads struct {
 type labelChangesRequest struct {
 	After uint64
 	Limit int
+	Era   uint32 `cbor:",omitempty"`
 }
 
 func (q *Service) registerLabelReads() labelReads {
@@ -33,7 +34,7 @@ func (q *Service) registerLabelReads() labelReads {
 			}),
 		labelChanges: registerSized(q, "labels.changes", costly, func(r labelChangesRequest) int { return r.Limit * usualLabelBytes },
 			func(v store.View, r labelChangesRequest, room *room) ([]labels.Change, error) {
-				return labels.Changes(v, r.After, r.Limit, room.use)
+				return labels.Changes(v, labels.Cursor{Position: r.After, Era: r.Era}, r.Limit, room.use)
 			}),
 		labelPlaces: OnReplica(q.views, "labels.places", func(v store.View, labelers []string) ([]labels.Place, error) {
 			return mapErr(labelers, func(did string) (labels.Place, error) { return labels.PlaceOf(v, did) })
@@ -77,7 +78,8 @@ func (q *Service) FindLabels(ctx context.Context, query labels.Query) (page labe
 			page.End = p.End
 		}
 	}
-	page.Labels = slices.DeleteFunc(page.Labels, func(l labels.Label) bool { return page.End != "" && l.Key() > page.End })
+	// A node of an earlier release ends its page with the bare key of the last label.
+	page.Labels = slices.DeleteFunc(page.Labels, func(l labels.Label) bool { return page.End != "" && l.Key() > page.End && l.BareKey() != page.End })
 	slices.SortFunc(page.Labels, func(a, b labels.Label) int { return strings.Compare(a.Key(), b.Key()) })
 	if len(page.Labels) > limit {
 		page = labels.Page{Labels: page.Labels[:limit], End: page.Labels[limit-1].Key()}
@@ -87,16 +89,16 @@ func (q *Service) FindLabels(ctx context.Context, query labels.Query) (page labe
 
 // LabelChanges returns about limit labels that were stored after a position in each shard, and moves those positions on.
 // They are of any labeler, so that a cursor means the same on every node.
-func (q *Service) LabelChanges(ctx context.Context, positions []uint64, limit int) (found []labels.Label, more bool, _ error) {
+func (q *Service) LabelChanges(ctx context.Context, positions []labels.Cursor, limit int) (found []labels.Label, more bool, _ error) {
 	reqs, share := map[int]labelChangesRequest{}, max(limit/len(positions), 1)
 	for s, after := range positions {
-		reqs[s] = labelChangesRequest{after, share}
+		reqs[s] = labelChangesRequest{after.Position, share, after.Era}
 	}
 	shards, err := q.calls.labelChanges.CallEach(ctx, reqs)
 	for s := range positions {
 		more = more || len(shards[s]) == share
 		for _, c := range shards[s] {
-			if positions[s] = c.Position; c.Label != nil {
+			if positions[s] = (labels.Cursor{Position: c.Position, Era: c.Era}); c.Label != nil {
 				found = append(found, *c.Label)
 			}
 		}

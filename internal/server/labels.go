@@ -48,22 +48,30 @@ func (s *Server) queryLabels(r *http.Request) (any, error) {
 	return reply, err
 }
 
-// labelChanges is the labels' feed. Its cursor is a position in each shard.
+// labelChanges is the labels' feed. Its cursor is a position in each shard, and then each shard's era, if any has one.
 func (s *Server) labelChanges(r *http.Request) (any, error) {
 	limit, err := httpjson.Limit(r, 1000, 5000)
-	if len(s.node.Labelers()) == 0 {
-		return nil, errNoLabeler
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
-	positions := make([]uint64, s.node.Shards())
+	n := s.node.Shards()
 	cursor, err := base64.RawURLEncoding.DecodeString(r.URL.Query().Get("cursor"))
-	if n, _ := binary.Decode(cursor, binary.BigEndian, positions); err != nil || n != len(cursor) {
+	if err != nil || len(cursor) != 0 && len(cursor) != 8*n && len(cursor) != 12*n {
 		return nil, httpjson.BadRequest("cursor must come from an earlier page of this mirror")
 	}
-	found, more, err := s.node.LabelChanges(r.Context(), positions, limit)
-	cursor, _ = binary.Append(nil, binary.BigEndian, positions) // The type has a fixed size.
-	return object{"labels": append([]labels.Label{}, found...), "cursor": base64.RawURLEncoding.EncodeToString(cursor), "more": more}, err
+	cursor = append(cursor, make([]byte, 12*n-len(cursor))...)
+	places, eras, size := make([]labels.Cursor, n), cursor[8*n:], 8*n
+	for i := range places {
+		places[i] = labels.Cursor{Position: binary.BigEndian.Uint64(cursor[8*i:]), Era: binary.BigEndian.Uint32(eras[4*i:])}
+	}
+	found, more, err := s.node.LabelChanges(r.Context(), places, limit)
+	for i, place := range places {
+		binary.BigEndian.PutUint64(cursor[8*i:], place.Position)
+		if binary.BigEndian.PutUint32(eras[4*i:], place.Era); place.Era != 0 {
+			size = len(cursor)
+		}
+	}
+	return object{"labels": append([]labels.Label{}, found...), "cursor": base64.RawURLEncoding.EncodeToString(cursor[:size]), "more": more}, err
 }
 
 func checkLabelers(s *Status, raise raiser) {

@@ -6,6 +6,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/labels"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // LabelPlace returns the shard's place in a labeler's stream.
@@ -15,9 +16,13 @@ func (l *Leader) LabelPlace(labeler string) (labels.Place, error) {
 
 // TakeLabels commits a batch, if it follows the shard's place.
 func (l *Leader) TakeLabels(b labels.Batch) (follows bool, err error) {
+	format := l.log.Version()
+	if b.Place.Mark != 0 && format < version.Sixth { // This node has yet to hear of the raise.
+		return false, nil
+	}
 	for _, part := range b.Parts() {
 		err = l.writeLabels(func(w *store.Writes) (err error) {
-			follows, err = labels.Apply(l.view, w, part, time.Now())
+			follows, err = labels.Apply(l.view, w, part, time.Now(), format)
 			return err
 		})
 		if !follows || err != nil {
@@ -32,7 +37,7 @@ func (l *Leader) eraseLabels(dids []string) error {
 	for len(dids) > 0 {
 		err := l.writeLabels(func(w *store.Writes) error {
 			for ; len(dids) > 0; dids = dids[1:] {
-				if err := labels.Erase(l.view, w, dids[0]); err != nil || w.Len() >= labels.ErasedAtOnce {
+				if err := labels.Erase(l.view, w, dids[0], l.log.Version()); err != nil || w.Len() >= labels.ErasedAtOnce {
 					return err
 				}
 			}

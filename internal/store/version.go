@@ -24,6 +24,8 @@ func (s Shard) VersionIn(batch []byte) int {
 			needed = max(needed, pack.Version(value))
 		} else if kind == pebble.InternalKeyKindSet && bytes.HasPrefix(k, s.Key(kv.TagRow)) && bytes.HasPrefix(value, []byte{escapedZero}) {
 			needed = max(needed, version.Sixth)
+		} else if kind == pebble.InternalKeyKindSet && s.isSixthLabelRow(k, value) {
+			needed = max(needed, version.Sixth)
 		}
 	}
 }

@@ -24,6 +24,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
+var canonical, _ = cbor.CanonicalEncOptions().EncMode() // The options are the library's own.
+
 // Label is indigo's, which encodes and signs it with none of the mirror's code.
 type Label = labeling.Label
 
@@ -37,6 +39,9 @@ type Labeler struct {
 	mu         sync.Mutex
 	key, shown atcrypto.PrivateKey
 	frames     [][]byte // the first has the sequence number 1
+	listed     []Label
+	habits     Habits
+	connected  atomic.Int32
 	down       bool
 	hangUps    int
 	changed    syncx.Broadcast
@@ -50,6 +55,7 @@ func Start(t testing.TB, network machine.Network) *Labeler {
 	l, mux := &Labeler{DID: "did:web:localhost%3A" + port, t: t}, http.NewServeMux()
 	l.ChangeKey()()
 	mux.HandleFunc("/xrpc/com.atproto.label.subscribeLabels", l.subscribe)
+	mux.HandleFunc("/xrpc/com.atproto.label.queryLabels", l.list)
 	mux.HandleFunc("/.well-known/did.json", func(w http.ResponseWriter, _ *http.Request) {
 		l.mu.Lock()
 		key, _ := l.shown.PublicKey()
@@ -89,27 +95,37 @@ func (l *Labeler) Forget() { l.update(func() { l.frames, l.hangUps = nil, l.hang
 
 // Send makes one frame of some labels. It fills in the source, the time and the signature, unless they are set.
 func (l *Labeler) Send(labels ...Label) {
-	l.update(func() {
-		var encoded []cbor.RawMessage
-		for _, label := range labels {
-			label.Version, label.SourceDID = 1, cmp.Or(label.SourceDID, l.DID)
-			if label.CreatedAt = cmp.Or(label.CreatedAt, In(0)); label.Sig == nil {
-				require.NoError(l.t, label.Sign(l.key))
-			}
-			var out bytes.Buffer
-			require.NoError(l.t, label.MarshalCBOR(&out))
-			encoded = append(encoded, out.Bytes())
+	l.SendSpoilt(func(frame []byte) []byte { return frame }, labels...)
+}
+
+func (l *Labeler) frameLocked(labels []Label) []byte {
+	var encoded []cbor.RawMessage
+	for _, label := range labels {
+		label.Version, label.SourceDID = 1, cmp.Or(label.SourceDID, l.DID)
+		if label.CreatedAt = cmp.Or(label.CreatedAt, In(0)); label.Sig == nil {
+			require.NoError(l.t, label.Sign(l.key))
 		}
-		body, err := cbor.Marshal(map[string]any{"seq": len(l.frames) + 1, "labels": encoded})
-		require.NoError(l.t, err)
-		l.frames = append(l.frames, append([]byte("\xa2\x61t\x67#labels\x62op\x01"), body...))
-	})
+		var out bytes.Buffer
+		require.NoError(l.t, label.MarshalCBOR(&out))
+		encoded, l.listed = append(encoded, out.Bytes()), append(l.listed, label)
+	}
+	body, err := canonical.Marshal(map[string]any{"seq": len(l.frames) + 1, "labels": encoded})
+	require.NoError(l.t, err)
+	return append([]byte("\xa2\x61t\x67#labels\x62op\x01"), body...)
 }
 
 // In returns the time after d, as a label has it.
 func In(d time.Duration) string { return time.Now().Add(d).UTC().Format("2006-01-02T15:04:05.000Z") }
 
 func (l *Labeler) subscribe(w http.ResponseWriter, r *http.Request) {
+	l.mu.Lock()
+	habits := l.habits
+	l.mu.Unlock()
+	defer l.connected.Add(-1)
+	if l.connected.Add(1) > 1 && habits.Single {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
 	conn, err := new(websocket.Upgrader).Upgrade(w, r, nil)
 	if err != nil {
 		return
@@ -121,24 +137,35 @@ func (l *Labeler) subscribe(w http.ResponseWriter, r *http.Request) {
 	if l.Deaf.Load() {
 		pings = time.Tick(time.Minute)
 	} else {
+		if habits.Mute {
+			conn.SetPingHandler(func(string) error { return nil })
+		}
 		go func() {
 			defer cancel()
 			_, _, _ = conn.ReadMessage() // It answers pings until the client has gone.
 		}()
 	}
-	sent, _ := strconv.Atoi(r.FormValue("cursor"))
+	sent, err := strconv.Atoi(r.FormValue("cursor"))
+	if err != nil {
+		l.update(func() { sent = len(l.frames) })
+	} else if sent < habits.Oldest {
+		sent = habits.Oldest
+		_ = conn.WriteMessage(websocket.BinaryMessage, []byte("\xa2\x61t\x65#info\x62op\x01\xa1\x64name\x6eOutdatedCursor")) // The next write fails too.
+	}
 	for since := -1; ctx.Err() == nil; {
 		l.mu.Lock()
 		changed, frames, down, hangUps := l.changed.Wait(), l.frames, l.down, l.hangUps
 		l.mu.Unlock()
 		if down || since >= 0 && hangUps != since {
 			return
-		} else if since = hangUps; sent > len(frames) {
+		} else if since = hangUps; sent > len(frames) && !habits.Tolerant {
 			_ = conn.WriteMessage(websocket.BinaryMessage, []byte("\xa1\x62op\x20\xa1\x65error\x6cFutureCursor")) // It hangs up anyway.
 			return
 		}
 		for ; sent < len(frames); sent++ {
-			if conn.WriteMessage(websocket.BinaryMessage, frames[sent]) != nil {
+			if habits.Delay != nil && !syncx.Sleep(ctx, habits.Delay(sent+1)) {
+				return
+			} else if frames[sent] != nil && conn.WriteMessage(websocket.BinaryMessage, frames[sent]) != nil {
 				return
 			}
 		}

@@ -1,0 +1,109 @@
+package labels
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// A stream can lack labels with no sign, so the labeler's queryLabels is read through now and then. What it lists is verified
+// and kept like any other label. What it does not list is left alone: only a signed retraction lifts a label.
+const (
+	listPageLabels, listPageBytes = 250, 4 << 20
+	listPageEvery, listPatience   = time.Second, time.Minute
+	mostListPages                 = 1 << 20
+	// A page is tried listTries times, listRetry apart.
+	listTries, listRetry = 5, 30 * time.Second
+	// A pass is followed by a rest as long as itself, and of listRest at least. A known loss cuts that short.
+	listRest = time.Hour
+)
+
+var errNoList = errors.New("the labeler does not list its labels")
+
+// comparison is the state of those passes, which outlasts connections.
+type comparison struct {
+	// owed says that something has been lost since the pass began, and cut that the stream no longer has its start.
+	owed, cut atomic.Bool
+
+	cursor       string
+	pages, tries int
+	began, next  time.Time
+}
+
+// compare passes on what the labeler lists, from when the history has been read.
+func (r *reading) compare(ctx context.Context) {
+	c := &r.comparison
+	for pause := listPageEvery; syncx.Sleep(ctx, pause); {
+		if pause = listPageEvery; !isClosed(r.progress.caughtUp) {
+			continue
+		} else if c.began.IsZero() {
+			if !c.owed.Swap(false) && time.Now().Before(c.next) {
+				continue
+			}
+			c.began = time.Now()
+		}
+		page, cursor, err := r.list(ctx, c.cursor)
+		// Once the empty frame is taken, the page has been.
+		if !r.passAside(ctx, page) || !r.passAside(ctx, frame{}) {
+			return
+		}
+		if err != nil && !errors.Is(err, errNoList) {
+			if c.tries++; c.tries < listTries {
+				pause = listRetry
+				continue
+			}
+			r.Logger.Warn("a labeler's queryLabels fails, so its stream cannot be checked", "labeler", r.Labeler, "err", err)
+		}
+		if len(page.Labels) > 0 && cursor != "" && cursor != c.cursor && c.pages < mostListPages {
+			c.cursor, c.pages, c.tries = cursor, c.pages+1, 0
+			continue
+		}
+		c.next = time.Now().Add(max(listRest, time.Since(c.began)))
+		if c.cursor, c.pages, c.tries, c.began = "", 0, 0, (time.Time{}); !c.owed.Load() {
+			c.cut.Store(false)
+		}
+	}
+}
+
+// list returns a page as a frame with no number.
+func (r *reading) list(ctx context.Context, cursor string) (f frame, next string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
+	params := url.Values{"uriPatterns": {"*"}, "sources": {r.Labeler}, "limit": {fmt.Sprint(listPageLabels)}}
+	if cursor != "" {
+		params.Set("cursor", cursor)
+	}
+	resp, err := r.Get(ctx, r.host+"/xrpc/com.atproto.label.queryLabels?"+params.Encode())
+	if err != nil {
+		return f, "", err
+	}
+	defer resp.Body.Close()
+	switch status := resp.StatusCode; {
+	case status == http.StatusTooManyRequests || status >= http.StatusInternalServerError && status != http.StatusNotImplemented:
+		return f, "", fmt.Errorf("HTTP %d", status)
+	case status != http.StatusOK:
+		return f, "", errNoList
+	}
+	var page struct {
+		Labels []json.RawMessage
+		Cursor string
+	}
+	if err := json.NewDecoder(io.LimitReader(resp.Body, listPageBytes)).Decode(&page); err != nil {
+		return f, "", err
+	}
+	for _, text := range page.Labels {
+		var l Label
+		if json.Unmarshal(text, &l) == nil && l.Sig != nil {
+			f.Labels = append(f.Labels, encode(l))
+		}
+	}
+	return f, page.Cursor, nil
+}

@@ -1,0 +1,56 @@
+package labelstest
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// Habits are the ways in which real labelers differ. Each holds for new connections.
+type Habits struct {
+	// Mute answers no ping, and sends none.
+	Mute bool
+	// Tolerant never says FutureCursor.
+	Tolerant bool
+	// Single refuses a second connection.
+	Single bool
+	// Lists serves queryLabels.
+	Lists bool
+	// Oldest is how many frames the stream no longer has.
+	Oldest int
+	// Delay, if set, says how long to wait before sending a frame.
+	Delay func(seq int) time.Duration
+}
+
+// Behave sets the habits, and ends the connections.
+func (l *Labeler) Behave(h Habits) { l.update(func() { l.habits, l.hangUps = h, l.hangUps+1 }) }
+
+// GoBack keeps only the first frames, as a restore from a backup does.
+func (l *Labeler) GoBack(frames int) {
+	l.update(func() { l.frames, l.hangUps = slices.Clone(l.frames[:frames]), l.hangUps+1 })
+}
+
+// SendSpoilt is Send, but the stream has what spoil makes of the frame, or nothing for nil.
+func (l *Labeler) SendSpoilt(spoil func(frame []byte) []byte, labels ...Label) {
+	l.update(func() { l.frames = append(l.frames, spoil(l.frameLocked(labels))) })
+}
+
+// list gives short pages, with a cursor unless they are empty.
+func (l *Labeler) list(w http.ResponseWriter, r *http.Request) {
+	l.mu.Lock()
+	all, lists := l.listed, l.habits.Lists && !l.down
+	l.mu.Unlock()
+	if !lists {
+		w.WriteHeader(http.StatusNotImplemented)
+		return
+	}
+	from, _ := strconv.Atoi(r.FormValue("cursor"))
+	to := min(from+2, len(all))
+	page := map[string]any{"labels": all[from:to]}
+	if to > from {
+		page["cursor"] = strconv.Itoa(to)
+	}
+	_ = json.NewEncoder(w).Encode(page) // The client may have gone.
+}

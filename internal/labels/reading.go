@@ -1,0 +1,280 @@
+package labels
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/larkfeed/atmirror/internal/clock"
+	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// reading is the work of one connection.
+type reading struct {
+	*Follower
+	source
+	began    time.Time
+	whole    bool // it is from the stream's start
+	progress progress
+	// resumed is closed once the stream has proved to be the one that the place is in.
+	resumed chan struct{}
+	// aside brings labels from elsewhere than this connection, which say nothing of its place.
+	aside   chan frame
+	refused atomic.Bool
+
+	refusesFuture bool // seekHead's: the labeler has said FutureCursor
+
+	// The rest is carry's.
+	formerKeys func() (map[verify.Key]time.Time, error)
+	at         Place
+	sent       []int64 // by shard, where its last batch ended
+	pending    map[int][]Received
+	count      int
+	bytes      int
+	warn       rate.Sometimes
+}
+
+// read follows the stream from a place. If readers are being served, new labels do not wait for a whole history.
+func (f *Follower) read(ctx context.Context, src source, from Place, served bool) error {
+	if f.lastSeq != from.Seq || from.Seq == 0 {
+		f.movedAt = time.Now()
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	r := &reading{
+		Follower: f, source: src, began: f.Date(), whole: from.Seq == 0, at: from, sent: slices.Repeat([]int64{from.Seq}, f.Shards),
+		progress: progress{caughtUp: make(chan struct{}), seq: from.Seq, movedAt: f.movedAt}, resumed: make(chan struct{}), aside: make(chan frame),
+		formerKeys: sync.OnceValues(func() (map[verify.Key]time.Time, error) { return f.FormerKeys(ctx, f.Labeler) }),
+		pending:    map[int][]Received{}, warn: rate.Sometimes{Interval: time.Minute},
+	}
+	defer func() { f.lastSeq, f.movedAt, _ = r.progress.now() }()
+	cursor := from.Seq
+	if from.Mark != 0 {
+		cursor--
+	} else {
+		close(r.resumed)
+	}
+	conn, err := f.Dial(ctx, streamURL(src.host, cursor))
+	if err != nil {
+		return errors.Join(err, g.Wait())
+	}
+	frames := make(chan frame)
+	var ended error
+	g.Go(func() error {
+		defer close(frames)
+		ended = readFrames(ctx, conn, frames)
+		return nil
+	})
+	g.Go(func() error {
+		if err := r.carry(ctx, frames); err != nil {
+			return err
+		}
+		return ended
+	})
+	g.Go(func() error { return r.watchSource(ctx) })
+	g.Go(func() error {
+		select {
+		case <-r.resumed:
+			r.seekHead(ctx)
+		case <-time.After(resumeWithin):
+			return errRenumbered
+		case <-ctx.Done():
+		}
+		return nil
+	})
+	g.Go(func() error { r.compare(ctx); return nil })
+	if served && from.Seq == 0 {
+		g.Go(func() error { r.readNewest(ctx); return nil })
+	}
+	return g.Wait()
+}
+
+func (r *reading) watchSource(ctx context.Context) error {
+	for last := time.Now(); syncx.Sleep(ctx, reportEvery); {
+		if !r.refused.Swap(false) && time.Since(last) < lookUpEvery && r.marked == r.canMark() {
+			continue
+		}
+		if now, err := r.lookUp(ctx); err == nil && now != r.source {
+			return errMoved
+		}
+		last = time.Now()
+	}
+	return nil
+}
+
+// readNewest follows the stream's end on a connection of its own, until the history has been read.
+func (r *reading) readNewest(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-r.progress.caughtUp:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	for more := true; more; more = syncx.Sleep(ctx, mostAskPause) {
+		if conn, err := r.Dial(ctx, streamURL(r.host, noCursor)); err == nil {
+			_ = readFrames(ctx, conn, r.aside) // The history brings whatever this misses.
+		}
+	}
+}
+
+func (r *reading) passAside(ctx context.Context, f frame) bool {
+	select {
+	case r.aside <- f:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// carry returns nil once the frames have ended, and all are sent.
+func (r *reading) carry(ctx context.Context, frames <-chan frame) (err error) {
+	report := time.NewTicker(reportEvery)
+	defer report.Stop()
+	var due <-chan time.Time
+	caughtUp := r.progress.caughtUp
+	for err = r.send(ctx, true); err == nil; {
+		if r.count >= batchLabels || r.bytes >= batchBytes {
+			err = errors.Join(r.send(ctx, false), r.Yield(ctx))
+			continue
+		} else if due == nil && r.count > 0 {
+			due = time.After(sendEvery)
+		}
+		select {
+		case f, more := <-frames:
+			if !more {
+				return r.send(ctx, true)
+			}
+			err = r.advance(f)
+		case f := <-r.aside:
+			_, err = r.take(f)
+		case <-caughtUp:
+			caughtUp, err = nil, r.send(ctx, true)
+		case <-due:
+			due, err = nil, r.send(ctx, false)
+		case <-report.C:
+			err = r.send(ctx, true)
+		}
+	}
+	return err
+}
+
+// advance takes the connection's next frame.
+func (r *reading) advance(f frame) error {
+	if cut := f.Name == "OutdatedCursor"; cut || f.unreadable != nil {
+		r.warn.Do(func() {
+			r.Logger.Warn("a labeler's stream lacks some labels, so its queryLabels is asked for them", "labeler", r.Labeler, "after", r.at.Seq, "err", f.unreadable)
+		})
+		if r.comparison.owed.Store(true); cut {
+			r.comparison.cut.Store(true)
+		}
+	}
+	if err := r.checkNumber(f); err != nil {
+		return err
+	}
+	newest, err := r.take(f)
+	if err != nil || !isClosed(r.resumed) {
+		return err
+	}
+	if f.Seq > 0 && f.Seq != r.at.Seq {
+		if r.at.Seq = f.Seq; r.marked {
+			r.at.Mark = f.mark()
+		}
+		r.progress.reach(f.Seq)
+	}
+	if now := r.Date(); f.quiet {
+		r.progress.sign(now)
+	} else if newest.After(r.began) && !newest.After(now) {
+		r.progress.sign(newest)
+	}
+	return nil
+}
+
+// checkNumber fails if the labeler may have given old numbers to new labels. A history that is read
+// from its start may be in any order, since reading it again would change nothing.
+func (r *reading) checkNumber(f frame) error {
+	switch resuming := !isClosed(r.resumed); {
+	case f.Seq <= 0 || resuming && f.Seq == r.at.Seq-1: // Some labelers send the cursor's own frame.
+	case resuming && f.Seq == r.at.Seq && f.mark() == r.at.Mark:
+		close(r.resumed)
+	case resuming || f.Seq < r.at.Seq && (!r.whole || isClosed(r.progress.caughtUp)):
+		return errRenumbered
+	}
+	return nil
+}
+
+// take verifies a frame's labels, and returns the date of the last.
+func (r *reading) take(f frame) (last time.Time, _ error) {
+	r.count += len(f.Labels)
+	for _, raw := range f.Labels {
+		var l Label
+		refusal := cbor.Unmarshal(raw, &l)
+		if refusal == nil {
+			refusal = l.check(r.Labeler)
+		}
+		if refusal == nil {
+			if signed, err := r.isSigned(l); err != nil {
+				return last, err
+			} else if !signed {
+				refusal = errors.New("no key of the labeler's has signed it")
+			}
+		}
+		if refusal != nil {
+			r.refused.Store(true)
+			r.warn.Do(func() { r.Logger.Warn("a label is refused", "labeler", r.Labeler, "seq", f.Seq, "err", refusal) })
+			continue
+		}
+		s := r.ShardOf(l.account())
+		r.pending[s], r.bytes, last = append(r.pending[s], Received{l, f.Seq}), r.bytes+l.size(), l.Created()
+	}
+	return last, nil
+}
+
+// isSigned accepts the present key, or a former one that had not been replaced at the label's date.
+func (r *reading) isSigned(l Label) (bool, error) {
+	signed := l.Signed()
+	if r.key.Verify(signed, l.Sig) == nil {
+		return true, nil
+	}
+	former, err := r.formerKeys()
+	if err != nil {
+		return false, fmt.Errorf("looking up the labeler's former keys: %w", err)
+	}
+	for key, replaced := range former {
+		if l.Created().Before(replaced.Add(clock.Tolerance)) && key.Verify(signed, l.Sig) == nil {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// send gives a batch to the shards that have labels, or to all.
+func (r *reading) send(ctx context.Context, toAll bool) error {
+	at, batches := r.at, map[int]Batch{}
+	if _, _, heard := r.progress.now(); !heard.IsZero() && !r.comparison.cut.Load() {
+		at.HeardAt = heard.Unix()
+	}
+	for s := range r.Shards {
+		if toAll || r.pending[s] != nil {
+			batches[s], r.sent[s] = Batch{r.Labeler, r.sent[s], at, r.pending[s], toAll}, at.Seq
+		}
+	}
+	r.pending, r.count, r.bytes = map[int][]Received{}, 0, 0
+	followed, err := r.Send(ctx, batches)
+	for _, follows := range followed {
+		if !follows {
+			return errShardLacks
+		}
+	}
+	return err
+}
