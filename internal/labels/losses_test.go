@@ -112,6 +112,7 @@ func TestABacklogShowsInTheLabelsAge(t *testing.T) {
 		w.Behave(habits{Delay: func(int) time.Duration { return time.Second }})
 		w.await(w.sendMany("old", 1)...)
 		w.sendMany("bulk", 300)
+		time.Sleep(time.Second) // The first frame comes.
 		time.Sleep(200 * time.Second)
 		require.GreaterOrEqual(t, w.status("behind_s").Int(), int64(200))
 	})
@@ -143,7 +144,12 @@ func TestLabelsThatTheStreamLacksComeFromTheListing(t *testing.T) {
 				want = append(want, w.sendMany("new", 1)...)
 				w.await(want...)
 				w.Behave(habits{Lists: true})
-				time.Sleep(time.Hour)
+				if name == "left out" {
+					time.Sleep(time.Hour)
+				} else {
+					time.Sleep(time.Minute)
+					w.SendSpoilt(spoil, label{URI: did(1), Val: "lost"})
+				}
 				w.await(append(want[1:], did(1)+" lost")...)
 			})
 		})
