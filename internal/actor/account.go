@@ -283,5 +283,6 @@ const (
 
 const (
 	refusedExport = aboutHiding + "its host calls it active, but refuses to export it"
+	hostIsBanned  = aboutHiding + "a relay bans its host"
 	heldByRelay   = aboutHiding + "a relay has taken it down"
 )

@@ -143,9 +143,14 @@ func (r *Repo) Banned(w World) {
 	}
 	if r.Said == "" {
 		r.say(w, ByRelay, Takendown)
-		r.explain(aboutHiding + "a relay bans its host")
+		r.explain(hostIsBanned)
 	}
 	r.Check, r.CheckAt, r.Heard, r.Disputes = false, 0, "", 0
+	if r.isWeb() && (r.Known || r.Rev != 0) { // No row and no check will have its document read again.
+		if r.expire(w); r.Asked == r.Answered {
+			r.lookBy(w, r.ResolvedAt.Add(webExpiry))
+		}
+	}
 }
 
 // RelaysMatter reports whether a takedown, or its end, that the stream lost would otherwise go unnoticed.

@@ -36,6 +36,9 @@ func (s *State) Omitted() bool { return s.Omissions >= lastingOmission }
 
 // Vouched takes a row in which a relay lists the account as active.
 func (r *Repo) Vouched(w World) {
+	if !r.Loaded() && r.Problem == hostIsBanned && !r.ignores(w) {
+		r.Check = true // Its host may have no listing. While the ban lasts, that calls the check off.
+	}
 	if r.Known || r.Rev != 0 || !r.Active() || r.ignores(w) {
 		return
 	}

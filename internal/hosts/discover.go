@@ -154,6 +154,9 @@ func (s *Service) discover(ctx context.Context, r *relay) {
 			slices.Sort(banned)
 			state.Banned, state.HostsTried = slices.Compact(banned), true
 		})
+		if err == nil && pages > 0 {
+			r.hostsRead.Store(true)
+		}
 		if err != nil && !failing {
 			s.log.Warn("cannot list the relay's hosts; will keep trying", "relay", r.name, "err", err)
 		}

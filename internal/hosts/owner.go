@@ -55,10 +55,11 @@ type owner struct {
 	changedMu sync.Mutex // is taken after a host's
 	changed   map[string]bool
 
-	saveMu    syncx.LongMutex
-	unsaved   map[string][]byte
-	saves     atomic.Uint64 // that have begun
-	lastSaved uint64        // the number of the last that succeeded
+	saveMu     syncx.LongMutex
+	unsaved    map[string][]byte
+	copiedBans map[string][]string // by relay, as the shard has them
+	saves      atomic.Uint64       // that have begun
+	lastSaved  uint64              // the number of the last that succeeded
 
 	mu    sync.Mutex
 	known map[string]*sweep.Host
@@ -75,7 +76,10 @@ type ownersShard interface {
 }
 
 func (s *Service) newOwner(ctx context.Context, shard ownersShard, desk *permit.Desk) *owner {
-	return &owner{s: s, ctx: ctx, shard: shard, desk: desk, relays: map[string]*relay{}, unsaved: map[string][]byte{}, known: map[string]*sweep.Host{}}
+	return &owner{
+		s: s, ctx: ctx, shard: shard, desk: desk, relays: map[string]*relay{},
+		unsaved: map[string][]byte{}, copiedBans: map[string][]string{}, known: map[string]*sweep.Host{},
+	}
 }
 
 // Lead blocks until ctx ends, owning the hosts that hash to shard and
@@ -160,8 +164,8 @@ func (o *owner) restore() error {
 			if err = cbor.Unmarshal(value, &saved); err == nil {
 				o.desk.Restore(host, saved)
 			}
-		} else if name, ok := strings.CutPrefix(key, relayRow); ok && o.relays[name] != nil {
-			err = cbor.Unmarshal(value, &o.relays[name].state)
+		} else if name, ok := strings.CutPrefix(key, relayRow); ok {
+			err = o.restoreRelay(name, value)
 		} else if key == epochRow {
 			err = cbor.Unmarshal(value, &o.epoch)
 		} else {
@@ -245,6 +249,7 @@ func (o *owner) save(ctx context.Context) error {
 		}
 	}
 	o.collectListings()
+	o.copyBansLocked()
 	for len(o.unsaved) > 0 {
 		rows, size := map[string][]byte{}, 0
 		for key, value := range o.unsaved {

@@ -3,6 +3,7 @@ package hosts
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,11 +14,15 @@ import (
 )
 
 // A relay's stream tells of its takedowns only as they happen. So the relay's
-// owner reads its list of repos once at the first start, and once after each gap.
+// owner reads its list of repos once at the first start, and once after each gap. A stream
+// can also skip an event with no sign, so a long enough time counts as a gap.
 
 const (
 	// gapDelay lets all shards report a gap before the list is read for it.
 	gapDelay = 2 * time.Second
+
+	// The list is read again after leastRelayRest, and at most relayRestPerPage more for each of its pages: a day for 40 million accounts.
+	leastRelayRest, relayRestPerPage = 5 * time.Minute, 2 * time.Second
 
 	firstRelayRetry = time.Second
 	maxRelayRetry   = 4 * time.Minute
@@ -37,7 +42,7 @@ type RelayState struct {
 	Cursor string `cbor:"5,keyasint,omitempty"`
 	Pages  int    `cbor:"6,keyasint,omitempty"`
 	Done   bool   `cbor:"7,keyasint,omitempty"`
-	// ListsInactive is set once the list has shown an account that is not active.
+	// ListsInactive is set once the list has shown an account that is taken down.
 	// Some relays leave those out, and then their lists tell of no takedown.
 	ListsInactive bool `cbor:"8,keyasint,omitempty"`
 	// Failing is set while the list cannot be read, and in a mirror that does not read it.
@@ -51,6 +56,9 @@ type RelayState struct {
 }
 
 func (r RelayState) read() bool { return r.Done && r.Round > r.Gaps }
+
+// BeingRead reports whether a reading of the list is due or under way, and has not failed.
+func (r RelayState) BeingRead() bool { return !r.read() && !r.Failing }
 
 // Covered reports whether every takedown of the relay's has been delivered, so that it need not be asked.
 func (r RelayState) Covered() bool { return r.read() && r.ListsInactive }
@@ -66,6 +74,7 @@ type relay struct {
 	name        string
 	gap         syncx.Signal
 	kindChecked atomic.Bool
+	hostsRead   atomic.Bool // to the end, by this owner
 
 	mu    sync.Mutex
 	state RelayState
@@ -105,7 +114,7 @@ func (r *relay) readTakedowns(ctx context.Context) {
 	}
 	for waits := syncx.Doubling(firstRelayRetry, maxRelayRetry); ctx.Err() == nil; {
 		if r.get().read() {
-			if r.gap.Wait(ctx) && !r.get().read() {
+			if r.rest(ctx); !r.get().read() {
 				syncx.Sleep(ctx, gapDelay)
 			}
 			continue
@@ -129,6 +138,20 @@ func (r *relay) readTakedowns(ctx context.Context) {
 			syncx.Sleep(ctx, waits.NextBackOff())
 		}
 	}
+}
+
+// rest returns at a gap, or once a reading is due without one. That is at fixed dates, so that changes of owner do not put it off.
+func (r *relay) rest(ctx context.Context) {
+	period := time.Duration(r.get().Pages) * relayRestPerPage
+	resting, cancel := context.WithTimeout(ctx, time.Until(time.Now().Add(leastRelayRest).Truncate(period).Add(period)))
+	defer cancel()
+	if !r.gap.Wait(resting) && ctx.Err() == nil {
+		r.update(func(s *RelayState) { s.Gaps++ })
+	}
+}
+
+func isTakenDown(row Listed) bool {
+	return !row.Active && (row.Status == "takendown" || row.Status == "suspended")
 }
 
 // readRepos delivers the rest of the list.
@@ -185,6 +208,7 @@ type relayPage struct {
 
 func (r *relay) fetchPages(ctx context.Context, at RelayState, pages chan<- relayPage) {
 	defer close(pages)
+	shown := at.Cursor != "" // a takedown, in this reading
 	for seen := map[string]bool{"": true, at.Cursor: true}; !at.Done; {
 		next := relayPage{gaps: r.get().Gaps}
 		switch page, err := r.o.s.listRepos(ctx, r.name, at.Cursor, Hot); {
@@ -194,11 +218,12 @@ func (r *relay) fetchPages(ctx context.Context, at RelayState, pages chan<- rela
 		case err != nil:
 			next.err = err
 		default:
-			next.rows, next.covers = page.Repos, at.ListsInactive || slices.ContainsFunc(page.Repos, func(row Listed) bool { return !row.Active })
+			next.rows, next.covers = page.Repos, at.ListsInactive || slices.ContainsFunc(page.Repos, isTakenDown)
+			shown = shown || slices.ContainsFunc(page.Repos, isTakenDown)
 			at.Pages++
 			at.Cursor, at.Done, at.Failing = page.Cursor, seen[page.Cursor] || at.Pages >= sweep.MaxPages, false
 			// A list that was cut short, or goes in circles, covers nothing.
-			at.ListsInactive = next.covers && (!at.Done || at.Cursor == "" || len(page.Repos) == 0)
+			at.ListsInactive = next.covers && (!at.Done || shown && (at.Cursor == "" || len(page.Repos) == 0))
 			seen[page.Cursor] = true
 		}
 		next.after = at
@@ -220,5 +245,5 @@ func (o *owner) relayState(_ context.Context, q relayQuery) (RelayState, error) 
 	if r := o.relays[q.Name]; r != nil {
 		return r.get(), nil
 	}
-	return RelayState{HostsTried: true, Failing: true}, nil // This node does not read that relay.
+	return RelayState{}, fmt.Errorf("the leader of its shard does not follow %s", q.Name)
 }

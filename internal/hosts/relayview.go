@@ -48,6 +48,9 @@ type relayView struct {
 	lacks     atomic.Bool  // the latest reply said that it has no such method
 	probes    *rate.Limiter
 	questions *semaphore.Weighted
+
+	mu   sync.Mutex // orders the changes of state
+	sure bool       // its bans are the owner's, or from a whole list
 }
 
 func newRelayView(questions int64) *relayView {
@@ -66,23 +69,43 @@ func (s *Service) watchRelays(ctx context.Context) {
 		watching.Go(func() {
 			defer patience.Stop()
 			defer known()
-			for wait := firstRelayPoll; ctx.Err() == nil; syncx.Sleep(ctx, wait) {
-				if s.cluster.Shards() == 0 {
-					continue
-				}
-				state, err := s.relay.Call(ctx, s.cluster.ShardOf(name), relayQuery{Name: name})
-				if wait = min(wait*9/8, relayPoll); err != nil {
-					continue
-				}
-				if v.state.Store(&state); state.HostsTried {
-					known()
-				}
-			}
+			s.watchRelay(ctx, name, v, known)
 		})
 	}
 	first.Wait()
 	close(s.bansKnown)
 	watching.Wait()
+}
+
+// watchRelay copies the owner's state. While that gives none, the node reads the relay's bans for itself.
+func (s *Service) watchRelay(ctx context.Context, name string, v *relayView, known func()) {
+	var own *relay
+	stop, heardAt := func() {}, time.Now()
+	defer func() { stop() }()
+	for wait := firstRelayPoll; ctx.Err() == nil; syncx.Sleep(ctx, wait) {
+		if s.cluster.Shards() == 0 {
+			heardAt = time.Now()
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, ownerPatience)
+		state, err := s.relay.Call(asking, s.cluster.ShardOf(name), relayQuery{Name: name})
+		cancel()
+		switch wait = min(wait*9/8, relayPoll); {
+		case err == nil:
+			stop()
+			own, stop, heardAt = nil, func() {}, time.Now()
+			v.take(state)
+		case own != nil:
+			whole := own.hostsRead.Load()
+			state = own.get()
+			v.takeBans(state.Banned, whole)
+		case time.Since(heardAt) >= ownerPatience:
+			own, stop = s.readBans(ctx, name)
+		}
+		if state.HostsTried {
+			known()
+		}
+	}
 }
 
 // Relays returns the Names of the stream's sources.
@@ -128,7 +151,7 @@ func (s *Service) mayList(host string) bool {
 func (s *Service) AwaitReading(ctx context.Context, relay string) {
 	ctx, cancel := context.WithDeadline(ctx, s.views[relay].since.Add(readingPatience))
 	defer cancel()
-	for state := s.Relay(relay); !state.read() && !state.Failing && syncx.Sleep(ctx, firstRelayPoll); {
+	for state := s.Relay(relay); state.BeingRead() && syncx.Sleep(ctx, firstRelayPoll); {
 		state = s.Relay(relay)
 	}
 }

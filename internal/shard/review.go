@@ -15,6 +15,10 @@ const (
 	reviewRate = 200
 	// A review stops for a while after so many failures running.
 	reviewFailures = 3
+	// A relay whose list is not read is reviewed again after leastReviewRest, and at most reviewRestEach more for each repo in the cluster.
+	leastReviewRest, reviewRestEach = 5 * time.Minute, 100 * time.Millisecond
+	// listPatience is how long a review waits for a reading of the list, whose rows spare it questions.
+	listPatience = 10 * time.Second
 )
 
 // reviews ask each relay whose listing does not show its takedowns about every loaded repo. Each relay has its
@@ -97,17 +101,20 @@ func (l *Leader) oweReviews(relays []string) {
 // reviewRelay runs for as long as the shard is led.
 func (l *Leader) reviewRelay(name string) error {
 	var stoppedAt string // by failures
+	var owedAt time.Time
+	routineAt := l.nextRoutineReview()
 	for wait, onward := time.Second, false; syncx.Sleep(l.ctx, wait); {
 		relay := l.env.Hosts.Relay(name)
 		state := l.updateReview(name, func(r *store.Review) {
-			due := r.Owed || r.Gaps != relay.Gaps+1
+			due := r.Owed || r.Gaps != relay.Gaps+1 || relay.Failing && !r.Running && time.Now().After(routineAt)
 			if relay.Covered() {
 				*r = store.Review{Gaps: relay.Gaps + 1}
 			} else if relay.MustBeAsked() && due && (!r.Running || stoppedAt == passEnded) {
-				*r, stoppedAt = store.Review{Gaps: relay.Gaps + 1, Running: true}, ""
+				*r, stoppedAt, owedAt = store.Review{Gaps: relay.Gaps + 1, Running: true}, "", time.Now()
 			}
 		})
-		if !relay.HostsTried || !relay.MustBeAsked() || !state.Running {
+		awaitsList := relay.BeingRead() && time.Since(owedAt) < listPatience
+		if !relay.HostsTried || !relay.MustBeAsked() || !state.Running || awaitsList {
 			wait = time.Second
 			continue
 		}
@@ -126,11 +133,21 @@ func (l *Leader) reviewRelay(name string) error {
 		}
 		stoppedAt = max(stoppedAt, reached)
 		if wait = max(min(2*wait, actor.RetryCap), time.Since(began)); !failed {
-			wait, stoppedAt = time.Second, ""
+			wait, stoppedAt, routineAt = time.Second, "", l.nextRoutineReview()
 			l.updateReview(name, func(r *store.Review) { r.Running, r.After = false, "" })
 		}
 	}
 	return nil
+}
+
+// nextRoutineReview is when to look for a takedown that a stream has skipped with no sign. The dates are
+// fixed, so that changes of leader do not put it off.
+func (l *Leader) nextRoutineReview() time.Time {
+	var period time.Duration
+	l.log.Locked(func(h *store.Header) {
+		period = time.Duration(h.LastRepo) * time.Duration(l.env.Shards) * reviewRestEach
+	})
+	return time.Now().Add(leastReviewRest).Truncate(period).Add(period)
 }
 
 // passEnded sorts after every DID.

@@ -108,6 +108,26 @@ func safetyStories() []story {
 		m.neverServes(p, 3*time.Minute)
 		m.with(func() { relay.says[p] = "takendown" })
 		m.neverServes(p, 4*time.Minute)
+	}}, {"a stream skips a takedown, and the relay lists only active accounts", func(m *mirror) {
+		m.skipATakedown()
+	}}, {"a stream skips a takedown, and the relay lists its takedowns", func(m *mirror) {
+		m.relays[0].listsAll, m.relays[0].says[m.people[1]] = true, "takendown"
+		m.skipATakedown()
+	}}, {"a stream skips a chosen account's takedown", func(m *mirror) {
+		m.choose(m.people[:4]...)
+		m.skipATakedown()
+	}}, {"a relay lists deactivated accounts, but not its takedowns", func(m *mirror) {
+		m.relays[0].listsAll, m.relays[0].omitsOwn, m.people[1].status = true, true, "deactivated"
+		m.load()
+		m.inGap(func() { m.hold(m.relays[0], m.people[0], "takendown") })
+	}}, {"the ban of a host with no listing ends", func(m *mirror) {
+		m.relays[0].bans, m.hosts[0].fails["listRepos"] = true, http.StatusNotImplemented
+		m.start()
+		m.neverServes(m.people[0], 6*time.Minute)
+		m.with(func() {
+			require.Empty(m.t, m.hosts[0].asked)
+			m.relays[0].bans = false
+		})
 	}}, {"a DID names its new host long before the account is there", func(m *mirror) {
 		m.load()
 		m.arriveLate(m.people[0])
@@ -124,6 +144,11 @@ func safetyStories() []story {
 		m.with(m.gap)
 		time.Sleep(time.Minute)
 	}}}
+}
+
+func (m *mirror) skipATakedown() {
+	m.load()
+	m.silently(func() { m.hold(m.relays[0], m.people[0], "takendown") })
 }
 
 func (m *mirror) arriveLate(p *person) {

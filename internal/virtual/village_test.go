@@ -68,6 +68,8 @@ type server struct {
 	exportLag, lookupLag time.Duration      // before the directory shows an operation there
 	redirect             *server            // a host sends every request there
 	hasPage              bool               // a relay answers getRepo with a web page
+	bans                 bool               // a relay bans the first host
+	omitsOwn             bool               // a relay does not list those that it has taken down
 	listsAll             bool               // a relay lists those that are not active too
 	slowList             time.Duration      // before a listing is answered
 	says                 map[*person]string // a relay's own takedowns, or the status of a copy that was left at a host
@@ -351,11 +353,11 @@ func (v *village) asHost(s *server, method string, r *http.Request) (int, any) {
 func (v *village) asRelay(s *server, method string, r *http.Request) (int, any) {
 	statusOf := func(p *person) (string, bool) {
 		status := cmp.Or(s.says[p], p.status)
-		return status, status == "" || s.listsAll
+		return status, status == "" || s.listsAll && (!s.omitsOwn || s.says[p] == "")
 	}
 	switch p := v.find(r.FormValue("did")); {
 	case method == "listHosts":
-		return http.StatusOK, map[string]any{"hosts": []any{map[string]any{"hostname": v.hosts[0].url}, map[string]any{"hostname": v.hosts[1].url}}}
+		return http.StatusOK, map[string]any{"hosts": []any{map[string]any{"hostname": v.hosts[0].url, "status": pick(s.bans, "banned", "active")}, map[string]any{"hostname": v.hosts[1].url}}}
 	case method == "listRepos":
 		return v.list(statusOf)
 	case method == "getRepo" && s.hasPage:
