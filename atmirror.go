@@ -22,6 +22,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/nodeapi"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/server"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -162,7 +163,12 @@ type Config struct {
 type Exclusions struct {
 	Erased, Untracked, Blocked []string
 	BlockedHosts               []string
+	// Orders are as GET /v1/exclusions?orders=true gives them. A restore also takes the liftings among them.
+	Orders []Order
 }
+
+// Order is an exclusion or its lifting, with its place among the others. Keep it as JSON.
+type Order = orders.Order
 
 // ReadOnly marks a handler in [Config.Routes] as a read although it takes a POST, so
 // that [Config.ReadPassword] and [Config.Public] apply to it. It must be the outermost wrapper.

@@ -11,10 +11,18 @@ import (
 	"slices"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/server"
+	versions "github.com/larkfeed/atmirror/internal/version"
 )
 
-const exclusionsTitle = "status,name"
+const (
+	exclusionsTitle = "status,name"
+	placeTitle      = "ordered_at"
+	exportedTitle   = exclusionsTitle + "," + placeTitle
+)
 
 type exclusionsCmd struct {
 	Export exclusionsExportCmd `cmd:"" help:"Print the erased, untracked and blocked accounts and hosts."`
@@ -24,16 +32,20 @@ type exclusionsCmd struct {
 type exclusionsExportCmd struct{ client }
 
 // exclusions returns the mirror's whole list.
-func (c *client) exclusions(ctx context.Context) (all query.Exclusions, err error) {
+func (c *client) exclusions(ctx context.Context) (query.Exclusions, error) {
+	return c.exclusionPages(ctx, "/v1/exclusions?cursor=")
+}
+
+func (c *client) exclusionPages(ctx context.Context, path string) (all query.Exclusions, err error) {
 	for cursor, more := "", true; more; more = cursor != "" {
 		var page query.ExclusionsPage
-		if err := c.call(ctx, http.MethodGet, "/v1/exclusions?cursor="+url.QueryEscape(cursor), nil, &page); err != nil {
+		if err := c.call(ctx, http.MethodGet, path+url.QueryEscape(cursor), nil, &page); err != nil {
 			return all, err
 		}
 		for i, list := range listsOf(&all) {
 			*list.names = append(*list.names, *listsOf(&page.Exclusions)[i].names...)
 		}
-		cursor = page.Cursor
+		all.Orders, cursor = append(all.Orders, page.Orders...), page.Cursor
 	}
 	return all, nil
 }
@@ -41,20 +53,30 @@ func (c *client) exclusions(ctx context.Context) (all query.Exclusions, err erro
 // Run prints nothing unless it has the whole list, so that a failure leaves no file that looks complete.
 func (c *exclusionsExportCmd) Run(ctx context.Context, out io.Writer) error {
 	all, err := c.exclusions(ctx)
+	if err != nil {
+		return err
+	}
+	placed, err := c.exclusionPages(ctx, "/v1/exclusions?orders=true&cursor=")
 	if err == nil {
-		_, err = io.WriteString(out, exportedText(all))
+		_, err = io.WriteString(out, exportedText(orders.SetOf(orders.List(all).Lines(orders.Earliest), placed.Orders)))
 	}
 	return err
 }
 
-func exportedText(all query.Exclusions) string {
-	text := bytes.NewBufferString(exclusionsTitle + "\n")
-	for _, list := range listsOf(&all) {
-		for _, name := range slices.Sorted(slices.Values(*list.names)) {
-			fmt.Fprintf(text, "%s,%s\n", list.status, name)
+// exportedText writes those who are let in as comments, so that no reader which knows only exclusions takes them for such.
+func exportedText(all orders.Set) string {
+	var excluded, admitted bytes.Buffer
+	for _, o := range all.Sorted() {
+		if o.Status.Excludes() {
+			fmt.Fprintf(&excluded, "%s,%s,%s\n", o.Status, o.Name, o.Place)
+		} else {
+			fmt.Fprintf(&admitted, "#%s,%s,%s\n", o.Status, o.Name, o.Place)
 		}
 	}
-	return text.String()
+	if len(all) == 0 {
+		return exclusionsTitle + "\n"
+	}
+	return exportedTitle + "\n" + excluded.String() + admitted.String()
 }
 
 type exclusionsImportCmd struct {
@@ -67,20 +89,58 @@ func (c *exclusionsImportCmd) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return usageError{err}
 	}
-	var unsaved error
-	for i, list := range listsOf(&all) {
-		for names := range slices.Chunk(*list.names, trackChunk) {
-			var part query.Exclusions
-			*listsOf(&part)[i].names = names
-			if err := c.await(ctx, http.MethodPost, "/v1/exclusions", part, nil); errors.As(err, new(notBackedUp)) {
-				unsaved = err
-			} else if err != nil {
-				return err
-			}
+	excluded := orders.List(all).OnlyExclusions()
+	if len(excluded.Orders) > 0 {
+		if places, err := c.placesOrders(ctx); err != nil {
+			return err
+		} else if !places {
+			excluded = excluded.WithoutPlaces()
 		}
 	}
-	_, err = fmt.Fprintf(out, "Erased: %d. Untracked: %d. Blocked: %d accounts and %d hosts.\n", len(all.Erased), len(all.Untracked), len(all.Blocked), len(all.BlockedHosts))
+	var unsaved error
+	outdated := 0
+	for _, part := range partsOf(query.Exclusions(excluded)) {
+		var reply server.Imported
+		if err := c.await(ctx, http.MethodPost, "/v1/exclusions", part, &reply); errors.As(err, new(notBackedUp)) {
+			unsaved = err
+		} else if err != nil {
+			return err
+		}
+		outdated += reply.Outdated
+	}
+	sum := excluded.WithoutPlaces()
+	report := fmt.Sprintf("Erased: %d. Untracked: %d. Blocked: %d accounts and %d hosts.", len(sum.Erased), len(sum.Untracked), len(sum.Blocked), len(sum.BlockedHosts))
+	if outdated > 0 {
+		report += fmt.Sprintf(" Of those, passed over because they were let in later: %d.", outdated)
+	}
+	_, err = fmt.Fprintln(out, report)
 	return errors.Join(err, unsaved)
+}
+
+// placesOrders reports whether every node understands orders that have places.
+func (c *client) placesOrders(ctx context.Context) (bool, error) {
+	var status cluster.Status
+	err := c.call(ctx, http.MethodGet, "/v1/cluster", nil, &status)
+	return status.Version >= versions.Sixth, err
+}
+
+// partsOf splits a list into requests.
+func partsOf(all query.Exclusions) (parts []query.Exclusions) {
+	for chunk := range slices.Chunk(all.Orders, trackChunk/4) {
+		parts = append(parts, query.Exclusions{Orders: chunk})
+	}
+	// Lines without places go together as far as they can, so that one that is refused stops the rest.
+	room := 0
+	for i, list := range listsOf(&all) {
+		for _, name := range *list.names {
+			if room == 0 {
+				parts, room = append(parts, query.Exclusions{}), trackChunk
+			}
+			names := listsOf(&parts[len(parts)-1])[i].names
+			*names, room = append(*names, name), room-1
+		}
+	}
+	return parts
 }
 
 // exclusionList is one of the lists, and the word that starts its lines.

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 )
 
@@ -53,7 +54,10 @@ func (f *exclusionsFile) readRow(text string) (size int, err error) {
 		return len(line), nil
 	} else if start[0] == '#' {
 		asRow, _, _ := f.parse(text, false)
-		if asLine, _ := f.parseLine(line); f.hasLaterStatus(asRow) || f.hasLaterStatus(asLine) {
+		asLine, _ := f.parseLine(line)
+		if status := f.admission(asLine); status != "" {
+			return len(line), f.addOrder(status, cellAt(asLine, slices.Index(f.titles, "name")), asLine)
+		} else if f.hasLaterStatus(asRow) || f.hasLaterStatus(asLine) {
 			return 0, errors.New("this may be a comment or an entry; delete the line or its #")
 		}
 		return len(line), nil
@@ -75,11 +79,45 @@ func (f *exclusionsFile) readRow(text string) (size int, err error) {
 		f.comma = comma
 		return size, nil
 	}
+	if status := f.admission(cells); status != "" {
+		return size, f.addOrder(status, cellAt(cells, slices.Index(f.titles, "name")), cells)
+	}
 	status, name, err := f.entry(cells)
 	if err != nil {
 		return 0, err
+	} else if status := orders.Status(strings.ToLower(status)); status.Excludes() && f.place(cells) != "" {
+		return size, f.addOrder(status, name, cells)
 	}
 	return size, addExclusion(&f.all, status, name)
+}
+
+func (f *exclusionsFile) place(cells []string) string {
+	return cellAt(cells, slices.Index(f.titles, placeTitle))
+}
+
+// admission returns the status of a row with which an export lets somebody in, or "".
+func (f *exclusionsFile) admission(cells []string) orders.Status {
+	if at := f.statusColumn(); at >= 0 && at < len(cells) && f.place(cells) != "" {
+		if word, marked := strings.CutPrefix(cells[at], "#"); marked && orders.Status(word).Admits() {
+			return orders.Status(word)
+		}
+	}
+	return ""
+}
+
+// addOrder takes a row that has a place. A mirror has written it, so it may name a mistyped DID that an earlier release let in.
+func (f *exclusionsFile) addOrder(status orders.Status, name string, cells []string) (err error) {
+	o := orders.Order{Status: status, Name: name}
+	if o.Key().Topic != orders.HostHiding || !strings.Contains(name, "://") {
+		if !atp.ValidDID(name) {
+			return atp.CheckDID(name)
+		}
+	} else if _, err := hosts.Name(name); err != nil {
+		return err
+	}
+	err = o.Place.UnmarshalText([]byte(f.place(cells)))
+	f.all.Orders = append(f.all.Orders, o)
+	return err
 }
 
 // hasLaterStatus reports whether cells are an entry that begins with a note.
@@ -156,7 +194,7 @@ func (f *exclusionsFile) takeTitles(cells []string) bool {
 	isEntry := slices.ContainsFunc(all[:min(2, len(all))], func(word string) bool { return isStatus(word) || strings.Contains(strings.Trim(word, "."), ".") })
 	// Or its note may hide the rest of it as a comment.
 	isEntry = isEntry || !slices.Contains(titles, "status") && slices.ContainsFunc(cells, func(cell string) bool { return isDID(cell) || isHostURL(cell) })
-	repeats := slices.Equal(titles, f.titles) || strings.EqualFold(strings.Join(all, ","), exclusionsTitle)
+	repeats := slices.Equal(titles, f.titles) || slices.Contains([]string{exclusionsTitle, exportedTitle}, strings.ToLower(strings.Join(all, ",")))
 	if isEntry || isStatus(cellAt(cells, f.statusColumn())) || f.all.Len() > 0 && !repeats {
 		return false
 	}

@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/bucket"
@@ -21,7 +23,10 @@ type restoreCmd struct {
 	NoExclusions bool     `group:"Network" help:"Say that nobody has been erased, untracked or hidden since the backup, so --exclusions is not needed."`
 }
 
-func (c *restoreCmd) Run(ctx context.Context, p *Program, out io.Writer, logs logOutput) (err error) {
+func (c *restoreCmd) Run(ctx context.Context, p *Program, out io.Writer, logs logOutput, line *kong.Context) (err error) {
+	if !slices.ContainsFunc(line.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "exclusions" && !p.Resolved }) {
+		c.Exclusions = "" // The node's standing list is not the latest one, and `run` takes it.
+	}
 	if c.Data == "" && !c.Check {
 		return usageError{errors.New("missing --data, the empty directory to restore into")}
 	} else if c.Exclusions == "" && !c.NoExclusions && !c.Check && c.BackupTo == "" && !bucket.IsAddress(c.File) {

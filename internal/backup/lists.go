@@ -17,14 +17,17 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/bucket"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Each shard's leader keeps that shard's exclusions in the archive, so that no restore undoes an order. It is
 // asked to by the node that takes an order, after the commit, and every minute by the node that keeps the schedule.
+// From version.Sixth on it keeps orders, as in orders.go, and before that a list of who is out.
 const (
 	// listWait is how long an order waits for the archive.
 	listWait = 5 * time.Second
@@ -35,7 +38,7 @@ const (
 // ErrNotListed means that an order is in force, but that the archive does not have it yet.
 var ErrNotListed = errors.New("the order is in force, but has not reached the backups' store, so a restore could undo it; the mirror keeps trying")
 
-// ErrNotLifted refuses an order that lifts exclusions.
+// ErrNotLifted refuses an order that lifts exclusions, in a cluster whose orders have no places.
 var ErrNotLifted = errors.New("nothing was done: a shard has yet to read the exclusions in the backups' store, which could undo this order; try again once the store answers")
 
 // listed is what this node last uploaded for a shard.
@@ -43,26 +46,30 @@ type listed struct {
 	// whole is the last lead under which the shard has been found to lack none of the archive's orders.
 	whole atomic.Pointer[replica.Lead]
 
-	turn  *semaphore.Weighted // guards the rest
-	tries uint64
-	lead  *replica.Lead
-	to    string
-	sum   [sha256.Size]byte
-	at    time.Time
+	turn   *semaphore.Weighted // guards the rest
+	orders uploaded
+	tries  uint64
+	lead   *replica.Lead
+	to     string
+	sum    [sha256.Size]byte
+	at     time.Time
 }
 
 // listCalls take an archive's address to a shard's leader.
-type listCalls struct{ save, recall *rpc.Method[string, struct{}] }
+type listCalls struct{ save, recall, tidy *rpc.Method[string, struct{}] }
 
 func (s *Source) registerLists() {
 	s.listing.save = rpc.Register(s.cluster.Calls(), "backup.list", rpc.Leader, func(ctx context.Context, shard int, to string) (struct{}, error) {
-		return struct{}{}, s.saveList(ctx, shard, to)
+		return struct{}{}, s.saveList(ctx, shard, to, false)
+	})
+	s.listing.tidy = rpc.Register(s.cluster.Calls(), "backup.tidy", rpc.Leader, func(ctx context.Context, shard int, to string) (struct{}, error) {
+		return struct{}{}, s.saveList(ctx, shard, to, true)
 	})
 	s.listing.recall = rpc.Register(s.cluster.Calls(), "backup.recall", rpc.Leader, func(ctx context.Context, shard int, to string) (struct{}, error) {
 		if lead := s.cluster.Replicas().Lead(uint16(shard)); lead != nil && lead == s.listOf(shard).whole.Load() {
 			return struct{}{}, nil
 		}
-		return struct{}{}, s.saveList(ctx, shard, to)
+		return struct{}{}, s.saveList(ctx, shard, to, false)
 	})
 }
 
@@ -75,6 +82,18 @@ func (s *Source) listOf(shard int) *listed {
 // It must succeed before an order is lifted, since a shard cannot tell one that was lifted meanwhile from a lost one.
 func (s *Source) RecallOrders(ctx context.Context, shards ...int) error {
 	return s.askLeaders(ctx, s.listing.recall, shards, ErrNotLifted)
+}
+
+// BeforeOrders has some shards take back any orders that they had lost, so that the next ones are placed after those whatever the
+// clocks say. It returns the SaveOrders for the next ones. While the archive does not answer, those take effect but are not confirmed.
+func (s *Source) BeforeOrders(ctx context.Context, shards ...int) (save func(context.Context) error) {
+	err := s.askLeaders(ctx, s.listing.recall, shards, ErrNotListed)
+	return func(ctx context.Context) error {
+		if err != nil {
+			return err
+		}
+		return s.SaveOrders(ctx, shards...)
+	}
 }
 
 // SaveOrders returns once the archive has the exclusions of some shards, or at once if there is no schedule.
@@ -111,13 +130,16 @@ func (s *Source) keepLists(ctx context.Context) {
 func (s *Source) saveLists(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lookEvery)
 	defer cancel()
-	began := time.Now()
+	began, call := time.Now(), s.listing.save
+	if s.cluster.ActiveVersion() >= version.Sixth {
+		call = s.listing.tidy
+	}
 	a, err := s.archive(ctx, s.schedule.To)
 	if err != nil {
 		return err
 	} else if err := a.Claim(ctx, s.asWriter()); err != nil {
 		return err
-	} else if _, err := s.listing.save.CallAll(ctx, a.Address); err != nil {
+	} else if _, err := call.CallAll(ctx, a.Address); err != nil {
 		return err
 	}
 	since, err := a.NoteListed(ctx, s.asWriter(), began)
@@ -127,13 +149,21 @@ func (s *Source) saveLists(ctx context.Context) error {
 	return err
 }
 
-func (s *Source) saveList(ctx context.Context, shard int, to string) error {
+func (s *Source) saveList(ctx context.Context, shard int, to string, tidy bool) error {
 	last := s.listOf(shard)
 	if err := last.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer last.turn.Release(1)
 	lead := s.cluster.Replicas().Lead(uint16(shard))
+	if places, err := s.placesOrders(ctx, lead, shard); err != nil {
+		return err
+	} else if places {
+		if err = s.saveOrders(ctx, lead, shard, to, &last.orders, tidy); err == nil {
+			last.whole.Store(lead)
+		}
+		return err
+	}
 	_, sum, err := s.readList(ctx, lead, shard)
 	if err != nil || last.lead == lead && last.to == to && last.sum == sum && time.Since(last.at) < relistEvery {
 		return err
@@ -196,14 +226,15 @@ func (s *Source) readList(ctx context.Context, lead *replica.Lead, shard int) (l
 	return list, sha256.Sum256(text), err
 }
 
-// KeptExclusions is [archive.Archive.Exclusions] at an address.
-func KeptExclusions(ctx context.Context, open bucket.Opener, address string, clusters ...string) (list archive.List, at time.Time, err error) {
+// KeptExclusions is [archive.Archive.Exclusions] at an address. A list there is from before every order that has a place.
+func KeptExclusions(ctx context.Context, open bucket.Opener, address string, clusters ...string) (_ []orders.Order, at time.Time, err error) {
+	var list archive.List
 	a, err := archive.Open(ctx, open, address)
 	if err == nil {
 		list, at, err = a.Exclusions(ctx, clusters...)
 	}
 	if err != nil {
-		return archive.List{}, time.Time{}, fmt.Errorf("reading the exclusions in %s: %w", address, err)
+		return nil, time.Time{}, fmt.Errorf("reading the exclusions in %s: %w", address, err)
 	}
-	return list, at, nil
+	return append(list.Orders, orders.List(list).Lines(orders.Earliest)...), at, nil
 }

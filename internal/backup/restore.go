@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/bucket"
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -52,7 +52,7 @@ func (r *Restoring) LostExclusions() bool { return r.info.Loss.Exclusions }
 
 // KeptExclusions returns those that the backup's mirror has kept beside it or where its schedule points.
 // They were complete at the time returned, unless that is zero.
-func (r *Restoring) KeptExclusions(ctx context.Context, schedule Schedule) (all archive.List, at time.Time, _ error) {
+func (r *Restoring) KeptExclusions(ctx context.Context, schedule Schedule) (all []orders.Order, at time.Time, _ error) {
 	addresses := []string{schedule.withDefaults().To}
 	if r.stored != nil {
 		addresses = append(addresses, r.stored.Address)
@@ -64,7 +64,7 @@ func (r *Restoring) KeptExclusions(ctx context.Context, schedule Schedule) (all 
 		list, listedAt, err := KeptExclusions(ctx, schedule.Open, address, r.info.Cluster, r.info.Origin)
 		if err != nil {
 			return all, at, err
-		} else if all.Add(list); listedAt.After(at) {
+		} else if all = append(all, list...); listedAt.After(at) {
 			at = listedAt
 		}
 	}
@@ -81,8 +81,8 @@ func (r *Restoring) Register(c *cluster.Cluster, open bucket.Opener) {
 	r.loader = registerLoader(c, open)
 }
 
-// Into loads the rest into that cluster, which has started. It serves only once the checksum has held.
-func (r *Restoring) Into(ctx context.Context, c *cluster.Cluster, log *slog.Logger) (err error) {
+// Into loads the rest into that cluster, which has started. It serves only once the checksum has held, and then check.
+func (r *Restoring) Into(ctx context.Context, c *cluster.Cluster, log *slog.Logger, check func() error) (err error) {
 	if r.stored != nil {
 		err = r.stored.load(ctx, c, r.loader, log)
 	} else {
@@ -90,6 +90,9 @@ func (r *Restoring) Into(ctx context.Context, c *cluster.Cluster, log *slog.Logg
 			log.Info("restoring", "shard", shard, "of", r.info.Shards)
 			return c.Import(ctx, shard, stream)
 		})
+	}
+	if err == nil {
+		err = check()
 	}
 	if err == nil {
 		err = c.EndRestore(ctx, rewound(r.info, time.Now()))

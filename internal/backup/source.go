@@ -24,6 +24,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
@@ -63,6 +64,9 @@ type Leaders interface {
 	Commit(ctx context.Context, shard int, fn func(*layers.Stack, *store.Writes)) error
 	// Exclude gives the orders in a list, and does not wait for any archive.
 	Exclude(ctx context.Context, list archive.List) error
+	// MergeOrders and OrdersSince are those of the shard's leader.
+	MergeOrders(ctx context.Context, shard int, list []orders.Order) error
+	OrdersSince(ctx context.Context, shard, earlier int) (list []orders.Order, count int, _ error)
 }
 
 // Source is a node's part in making backups.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/backup/archive"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
@@ -28,6 +29,18 @@ func (b backupLeaders) AwaitErasure(ctx context.Context, s int, upTo uint64, sin
 
 func (b backupLeaders) Commit(ctx context.Context, s int, fn func(*layers.Stack, *store.Writes)) error {
 	return b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return l.CommitLayers(ctx, fn) })
+}
+
+func (b backupLeaders) MergeOrders(ctx context.Context, s int, list []orders.Order) error {
+	return b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return l.MergeOrders(ctx, list) })
+}
+
+func (b backupLeaders) OrdersSince(ctx context.Context, s, earlier int) (list []orders.Order, count int, err error) {
+	err = b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) (err error) {
+		list, count, err = l.OrdersSince(ctx, earlier)
+		return err
+	})
+	return list, count, err
 }
 
 func (b backupLeaders) Exclude(ctx context.Context, list archive.List) error {

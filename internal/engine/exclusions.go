@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/erasure"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -25,31 +26,32 @@ func (n *Node) wireErasures() {
 // Erasures reports how far they have come.
 func (n *Node) Erasures() *erasure.Service { return n.erasures }
 
+// beforeOrders returns what to call after the orders, to wait until no restore can undo them.
+func (n *Node) beforeOrders(ctx context.Context, lifting bool, shards ...int) (save func(context.Context) error, err error) {
+	if n.settings.PlacesOrders() {
+		return n.backups.BeforeOrders(ctx, shards...), nil
+	} else if lifting { // It leaves no trace, so a lost order that came back later would undo it.
+		err = n.backups.RecallOrders(ctx, shards...)
+	}
+	return func(ctx context.Context) error { return n.backups.SaveOrders(ctx, shards...) }, err
+}
+
 // lastingOrder also waits until no restore can undo the order.
 func (n *Node) lastingOrder(ctx context.Context, order shard.Order, dids []string) error {
-	if err := n.order(ctx, order, dids); err != nil {
+	if err := checkDIDs(dids); err != nil {
 		return err
 	}
-	return n.backups.SaveOrders(ctx, n.shardsOfDIDs(dids)...)
+	save, err := n.beforeOrders(ctx, order == shard.Track || order == shard.Unerase || order == shard.Unhide, n.shardsOfDIDs(dids)...)
+	if err != nil {
+		return err
+	} else if err := n.order(ctx, order, dids); err != nil {
+		return err
+	}
+	return save(ctx)
 }
 
 func (n *Node) shardsOfDIDs(dids []string) []int {
 	return slices.Collect(maps.Keys(cluster.ByShard(n.cluster, dids, func(did string) string { return did })))
-}
-
-// beforeLifting has the shards repeat any orders that they have lost, which would otherwise undo the next one.
-func (n *Node) beforeLifting(ctx context.Context, dids []string) error {
-	if err := checkDIDs(dids); err != nil {
-		return err
-	}
-	return n.backups.RecallOrders(ctx, n.shardsOfDIDs(dids)...)
-}
-
-func (n *Node) liftingOrder(ctx context.Context, order shard.Order, dids []string) error {
-	if err := n.beforeLifting(ctx, dids); err != nil {
-		return err
-	}
-	return n.lastingOrder(ctx, order, dids)
 }
 
 // Erase deletes accounts with all that is held of them, and ignores them until Unerase. Apps get a purge with the
@@ -64,16 +66,25 @@ func (n *Node) Erase(ctx context.Context, dids []string) error {
 	return nil
 }
 
-// Unerase leaves erased accounts only untracked, so that Track can bring them back.
+// Unerase leaves erased accounts only untracked, so that Track can bring them back. Repeats are harmless.
 func (n *Node) Unerase(ctx context.Context, dids []string) error {
+	var known orders.Set
+	err := checkDIDs(dids)
+	if err == nil && n.settings.PlacesOrders() {
+		known, err = n.settings.Known(ctx, orders.List{Erased: dids}.Lines(orders.Unplaced))
+	}
+	if err != nil {
+		return err
+	}
 	for _, did := range dids {
-		if report, err := n.erasures.Report(ctx, did); err != nil {
+		repeated := known[orders.Key{Topic: orders.Erasure, Name: did}].Status.Lifts()
+		if report, err := n.erasures.Report(ctx, did); err != nil && (!repeated || !errors.Is(err, erasure.ErrNotErased)) {
 			return err
 		} else if report.WaitingFor != "" {
 			return fmt.Errorf("%w: the erasure of %s is under way, and waits for %s", ErrInvalid, did, report.WaitingFor)
 		}
 	}
-	return n.liftingOrder(ctx, shard.Unerase, dids)
+	return n.lastingOrder(ctx, shard.Unerase, dids)
 }
 
 // Hide gives accounts the status "blocked" until Unhide, whatever their hosts say.
@@ -83,14 +94,5 @@ func (n *Node) Hide(ctx context.Context, dids []string) error {
 
 // Unhide undoes Hide.
 func (n *Node) Unhide(ctx context.Context, dids []string) error {
-	return n.liftingOrder(ctx, shard.Unhide, dids)
-}
-
-// Exclude adds to what is ruled out. It does nothing if any entry is invalid, and repeats are harmless.
-func (n *Node) Exclude(ctx context.Context, list query.Exclusions) error {
-	_, err := n.hostNames(list.BlockedHosts)
-	if err = errors.Join(err, checkDIDs(slices.Concat(list.Erased, list.Untracked, list.Blocked))); err != nil {
-		return err
-	}
-	return errors.Join(n.Erase(ctx, list.Erased), n.Untrack(ctx, list.Untracked), n.Hide(ctx, list.Blocked), n.HideHosts(ctx, list.BlockedHosts, true))
+	return n.lastingOrder(ctx, shard.Unhide, dids)
 }

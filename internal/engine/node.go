@@ -372,6 +372,8 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 		if s == 0 {
 			wg.Go(func() { n.promoteApps(l.Context()) })
 			wg.Go(func() { n.settings.Keep(l) })
+		} else {
+			wg.Go(func() { n.settings.CatchUp(l) })
 		}
 		err = l.Run()
 		n.leaders.Delete(s)

@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 )
@@ -43,7 +44,21 @@ func (n *Node) registerOrdering() ordering {
 
 // Track adds repos to the mirror. Repeats are harmless.
 func (n *Node) Track(ctx context.Context, dids []string) error {
-	return n.liftingOrder(ctx, shard.Track, dids)
+	if !n.onlyHastens(ctx, dids) {
+		return n.lastingOrder(ctx, shard.Track, dids)
+	} else if err := n.order(ctx, shard.Track, dids); err != nil || n.onlyHastens(ctx, dids) {
+		return err
+	}
+	return n.backups.SaveOrders(ctx, n.shardsOfDIDs(dids)...)
+}
+
+// onlyHastens reports whether a Track need not wait for the bucket: a mirror of the whole network would find the accounts anyway.
+func (n *Node) onlyHastens(ctx context.Context, dids []string) bool {
+	if n.cfg.Chosen || n.cfg.Backups.To == "" || !n.settings.PlacesOrders() || checkDIDs(dids) != nil {
+		return false
+	}
+	known, err := n.settings.Known(ctx, orders.List{Untracked: dids}.Lines(orders.Unplaced))
+	return err == nil && !slices.ContainsFunc(known.Sorted(), func(o orders.Order) bool { return o.Status != orders.Added })
 }
 
 // Untrack deletes repos from the mirror and ignores them until Track. Apps get

@@ -4,19 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"path/filepath"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/backup"
-	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
-	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // leastSlotWait spaces the writes of a reader that is as fast as the date.
@@ -74,10 +72,7 @@ func (n *Node) waitWhile(ctx context.Context, holds func() bool) error {
 	return nil
 }
 
-// listFreshFor is how long after a mirror's last word a restore takes the list in its archive for the latest, without being told.
-const listFreshFor = time.Hour
-
-// beginRestore opens the backup, and adds the exclusions that its mirror has kept.
+// beginRestore opens the backup.
 func (cfg *Config) beginRestore(ctx context.Context) (from *backup.Restoring, err error) {
 	var stored *backup.Stored
 	if cfg.RestoreFrom == "" {
@@ -88,24 +83,7 @@ func (cfg *Config) beginRestore(ctx context.Context) (from *backup.Restoring, er
 	if err = errors.Join(err, cfg.Backups.Check()); err != nil {
 		return nil, err
 	}
-	kept, at, err := from.KeptExclusions(ctx, cfg.Backups)
-	given, known := cfg.Exclusions.Len() > 0 || cfg.Exclusions.Erased != nil, "the backup"
-	if !at.IsZero() {
-		known = at.Format(time.RFC3339) + ", when the mirror last confirmed the list beside its backups"
-		cfg.Logger.Info("the restore carries out the exclusions that the mirror has kept beside its backups", "entries", query.Exclusions(kept).Len(), "confirmed", at)
-	}
-	switch {
-	case err != nil:
-		return nil, err
-	case !given && at.IsZero() && from.LostExclusions():
-		return nil, backup.ErrNeedsExclusions
-	case !given && cfg.DemandsExclusions && time.Since(at).Abs() > listFreshFor:
-		return nil, fmt.Errorf("a restore shows again whoever was erased, untracked or hidden after %s: "+
-			"give the latest list with --exclusions, or --no-exclusions if there was nobody (in Go, Exclusions or NoExclusions)", known)
-	}
-	kept.Add(archive.List(cfg.Exclusions))
-	cfg.Exclusions = query.Exclusions(kept)
-	return from, checkLeftList(cfg.Exclusions)
+	return from, nil
 }
 
 // Restore founds a cluster from cfg.Restore or cfg.RestoreFrom in an empty directory, and stops
@@ -116,19 +94,31 @@ func Restore(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	list, err := cfg.restoreList(ctx, from)
+	if err != nil {
+		return err
+	}
 	db, err := pebbledb.Open(pebbledb.Options{Dir: filepath.Join(cfg.Dir, "data"), FS: cfg.FS, Cache: pebbledb.NewCache(cfg.CacheBytes), Logger: cfg.Logger})
 	if err != nil {
 		return err
 	}
 	member := cfg.member(db)
 	member.Restore = from.Config()
+	cfg.Exclusions, member.Restore.Version = list.left(member.Restore.Version)
 	member.Restore.HasList = cfg.Exclusions.Len() > 0
 	c := cluster.New(member)
 	leave := settings.RegisterLeaveList(c, cfg.FS, cfg.Dir)
+	loaded := settings.RegisterLoaded(c, db)
+	check := func() error {
+		if member.Restore.Version < version.Sixth {
+			return nil
+		}
+		return list.checkLoaded(ctx, loaded)
+	}
 	from.Register(c, cfg.Backups.Open)
 	if err = c.Start(ctx); err == nil {
 		if err = settings.LeaveList(ctx, leave, cfg.Exclusions, cfg.Logger); err == nil {
-			err = from.Into(ctx, c, cfg.Logger)
+			err = from.Into(ctx, c, cfg.Logger, check)
 		}
 		if err == nil {
 			err = c.Close()

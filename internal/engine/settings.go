@@ -1,14 +1,13 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/collections"
-	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/shard"
@@ -20,12 +19,30 @@ func (n *Node) wireSettings() {
 	n.settings = settings.New(settings.Config{
 		Cluster: n.cluster, Views: n.views, Reads: n.Service, DB: n.db, Logger: n.cfg.Logger,
 		Chosen: n.cfg.Chosen, WholeNetwork: n.cfg.WholeNetwork, Collections: n.env.Collections, Exclusions: n.cfg.Exclusions,
-		FS: n.cfg.FS, Dir: n.cfg.Dir, Exclude: n.Exclude, HostNames: n.hostNames, WaitWhile: n.waitWhile,
+		FS: n.cfg.FS, Dir: n.cfg.Dir, Exclude: n.Exclude, MergeList: n.mergeList, HostNames: n.hostNames, WaitWhile: n.waitWhile,
 		Order: onOrder(n, "settings.order", func(ctx context.Context, l *shard.Leader, o shard.SettingsOrder, placed func()) (none, error) {
 			return none{}, l.OrderSettings(ctx, o, placed)
 		}),
 		Follow: onLeader(n, "settings.follow", func(ctx context.Context, l *shard.Leader, hosts []string) error {
 			return n.settings.Follow(ctx, l, hosts)
+		}),
+		Merge: onLeader(n, "orders.merge", func(ctx context.Context, l *shard.Leader, list []orders.Order) error {
+			return l.MergeOrders(ctx, list)
+		}),
+		Gather: onLeader(n, "orders.gather", func(ctx context.Context, l *shard.Leader, _ none) error { return n.settings.GatherTo(ctx, l) }),
+		Known: rpc.Register(n.cluster.Calls(), "orders.known", rpc.Leader, func(ctx context.Context, s int, like []orders.Order) (known []orders.Order, err error) {
+			err = n.withLeader(ctx, s, func(context.Context, *shard.Leader) (err error) {
+				known, err = n.local(s).KnownOrders(like)
+				return err
+			})
+			return known, err
+		}),
+		Shared: rpc.Register(n.cluster.Calls(), "orders.shared", rpc.Leader, func(ctx context.Context, s int, _ none) (shared shard.Shared, err error) {
+			err = n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) (err error) {
+				shared, err = l.Shared(ctx)
+				return err
+			})
+			return shared, err
 		}),
 	})
 }
@@ -61,21 +78,17 @@ func (n *Node) HideHosts(ctx context.Context, hosts []string, hidden bool) error
 // OrderHosts is HideHosts, but returns once the order holds. await waits for the accounts' new status.
 func (n *Node) OrderHosts(ctx context.Context, hosts []string, hidden bool) (await func(context.Context) error, err error) {
 	names, err := n.hostNames(hosts)
-	if len(names) > 0 && err == nil && !hidden {
-		err = n.backups.RecallOrders(ctx, 0)
+	if len(names) == 0 || err != nil {
+		return func(context.Context) error { return nil }, err
 	}
-	if len(names) > 0 && err == nil {
-		err = n.settings.OrderHosts(ctx, names, hidden)
+	save, err := n.beforeOrders(ctx, !hidden, 0)
+	if err != nil {
+		return nil, err
 	}
-	return func(ctx context.Context) (err error) {
-		if len(names) > 0 {
-			unsaved := n.backups.SaveOrders(ctx, 0)
-			if err = n.settings.Spread(ctx, names); err == nil {
-				err = unsaved
-			}
-		}
-		return err
-	}, err
+	return func(ctx context.Context) error {
+		unsaved := save(ctx)
+		return cmp.Or(n.settings.Spread(ctx, names), unsaved)
+	}, n.settings.OrderHosts(ctx, names, hidden)
 }
 
 func (n *Node) hostNames(hosts []string) (names []string, err error) {
@@ -87,17 +100,4 @@ func (n *Node) hostNames(hosts []string) (names []string, err error) {
 		names = append(names, name)
 	}
 	return names, nil
-}
-
-// checkLeftList refuses a list that would stop every start.
-func checkLeftList(list query.Exclusions) error {
-	for _, host := range list.BlockedHosts {
-		if !strings.Contains(host, "://") {
-			host = "https://" + host
-		}
-		if _, err := hosts.Name(host); err != nil {
-			return fmt.Errorf("%w host %.100q: %w", ErrInvalid, host, err)
-		}
-	}
-	return checkDIDs(slices.Concat(list.Erased, list.Untracked, list.Blocked))
 }

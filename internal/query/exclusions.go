@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -17,11 +18,13 @@ type Exclusions struct {
 	Untracked    []string `json:"untracked,omitempty"`
 	Blocked      []string `json:"blocked,omitempty"`
 	BlockedHosts []string `json:"blocked_hosts,omitempty"`
+	// Orders say when they were given, and may be liftings.
+	Orders []orders.Order `json:"orders,omitempty"`
 }
 
 // Len counts the entries.
 func (e Exclusions) Len() int {
-	return len(e.Erased) + len(e.Untracked) + len(e.Blocked) + len(e.BlockedHosts)
+	return len(e.Erased) + len(e.Untracked) + len(e.Blocked) + len(e.BlockedHosts) + len(e.Orders)
 }
 
 // ExclusionsPage is some of them. Cursor is absent after the last page.

@@ -22,6 +22,12 @@ type HiddenHost struct {
 	Repos int64 `json:"repos"`
 }
 
+// Imported is the reply to a list of which some orders were passed over.
+type Imported struct {
+	// Outdated counts those that had been lifted since they were given.
+	Outdated int `json:"outdated"`
+}
+
 // exclusionRoutes erase and hide, and carry the list of what is ruled out.
 func (s *Server) exclusionRoutes() {
 	s.json("POST /v1/repos/erase", s.rulingOut(s.node.Erase))
@@ -76,6 +82,9 @@ func (s *Server) listExclusions(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.URL.Query().Get("orders") == "true" {
+		return s.node.Orders(ctx, r.URL.Query().Get("cursor"), limit)
+	}
 	return s.node.Exclusions(ctx, r.URL.Query().Get("cursor"), limit)
 }
 
@@ -86,6 +95,13 @@ func (s *Server) exclude(r *http.Request) (any, error) {
 	} else if list.Len() == 0 {
 		return nil, httpjson.BadRequest("give some of erased, untracked, blocked and blocked_hosts")
 	}
-	exclude := s.node.RefusingTypos(func(ctx context.Context, _ []string) error { return s.node.Exclude(ctx, list) })
-	return okReply, exclude(r.Context(), slices.Concat(list.Erased, list.Untracked, list.Blocked))
+	var reply Imported
+	exclude := s.node.RefusingTypos(func(ctx context.Context, _ []string) (err error) {
+		reply.Outdated, err = s.node.Import(ctx, list)
+		return err
+	})
+	if err := exclude(r.Context(), slices.Concat(list.Erased, list.Untracked, list.Blocked)); err != nil || reply.Outdated == 0 {
+		return okReply, err
+	}
+	return reply, nil
 }

@@ -86,7 +86,13 @@ func (s *Service) takeRestoresList(ctx context.Context, list query.Exclusions) e
 	first, err := s.read.Call(ctx, 0, none{})
 	if err != nil || first.RestoreListed == s.cfg.Cluster.ID() {
 		return err
-	} else if err := s.excludeOnce(ctx, list, true); err != nil {
+	} else if s.PlacesOrders() {
+		s.cfg.Logger.Info("taking the list of exclusions that the restore has left; nothing is served until every shard has it", "entries", list.Len())
+		err = s.cfg.MergeList(ctx, list)
+	} else {
+		err = s.excludeOnce(ctx, list, true)
+	}
+	if err != nil {
 		return err
 	}
 	_, err = s.cfg.Order.Call(ctx, 0, shard.SettingsOrder{RestoreListed: s.cfg.Cluster.ID()})

@@ -1,60 +1,97 @@
 package settings
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 // ErrLostOrLifted refuses a start with a list of exclusions.
 var ErrLostOrLifted = errors.New("some of its orders are not in force, and this restored mirror cannot tell whether they were lost or lifted; " +
 	"delete the lines of those that you have lifted, or if there are none, start once without the list and import it")
 
+// digestOf names a list, as taken by one cluster if that is given.
+func digestOf(list query.Exclusions, cluster string) uint64 {
+	text, _ := json.Marshal(list) // Strings and places always marshal.
+	return xxhash.Sum64(append(text, cluster...))
+}
+
+// Taken returns the order which says that a node was started with a list: in one cluster, or without that in any of the mirror's.
+func Taken(list query.Exclusions, cluster string) orders.Order {
+	return store.TakenList(digestOf(list, cluster))
+}
+
 // excludeOnce takes the list that the node was started with, unless the cluster has. So a
 // restart needs no other node, and does not bring back an order that has been lifted since.
 func (s *Service) excludeOnce(ctx context.Context, list query.Exclusions, justRestored bool) error {
-	if list.Len() == 0 {
+	plain, restored := query.Exclusions(orders.List(list).WithoutPlaces()), ""
+	if plain.Len() == 0 {
 		return nil
-	}
-	text, err := json.Marshal(list)
-	if err != nil {
-		return err
-	}
-	plain := xxhash.Sum64(text)
-	if s.cfg.Cluster.Rewound() != 0 {
+	} else if s.cfg.Cluster.Rewound() != 0 {
 		// What a backup says of a list does not hold for all its shards, which were copied at different moments.
-		text = append(text, s.cfg.Cluster.ID()...)
+		restored = s.cfg.Cluster.ID()
 	}
-	digest := xxhash.Sum64(text)
+	digest := digestOf(plain, restored)
+	marks := []orders.Order{Taken(list, restored), store.TakenList(digest)}
 	for shard := range s.cfg.Cluster.Shards() {
-		if header, err := s.local(shard).Header(); err == nil && header.Excluded == digest {
+		if known, err := s.local(shard).KnownOrders(marks); err == nil && len(known) > 0 {
 			return nil
 		}
 	}
-	s.cfg.Logger.Info("taking the list of exclusions; nothing is served until every shard has it", "entries", list.Len())
+	s.cfg.Logger.Info("taking the list of exclusions; nothing is served until every shard has it", "entries", plain.Len())
 	first, err := s.read.Call(ctx, 0, none{})
-	switch {
-	case first.List == digest || err != nil:
+	if first.List == digest || err != nil {
 		return err
-	case first.List == plain && !justRestored:
-		err = s.checkInForce(ctx, list)
-	default:
-		err = s.cfg.Exclude(ctx, list)
+	} else if taken, err := s.hasTaken(ctx, marks...); taken || err != nil {
+		return err
+	}
+	if first.List == digestOf(plain, "") && !justRestored {
+		err = s.checkInForce(ctx, plain)
+	} else if err = s.cfg.Exclude(ctx, list); errors.Is(err, orders.ErrLifted) {
+		err = s.excludeAgain(ctx, list, err)
 	}
 	if err != nil {
 		return fmt.Errorf("the list of exclusions: %w", err)
+	} else if s.PlacesOrders() {
+		err = s.Merge(ctx, []orders.Order{Taken(list, restored), Taken(list, "")})
+	} else {
+		_, err = s.cfg.Order.Call(ctx, 0, shard.SettingsOrder{List: digest})
 	}
-	if _, err := s.cfg.Order.Call(ctx, 0, shard.SettingsOrder{List: digest}); err != nil {
+	if err != nil {
 		return err
 	}
 	return s.Spread(ctx, nil)
+}
+
+// hasTaken asks the other shards too, if the first has none of some marks, since it may have lost them.
+func (s *Service) hasTaken(ctx context.Context, marks ...orders.Order) (bool, error) {
+	if !s.PlacesOrders() {
+		return false, nil
+	} else if known, err := s.Known(ctx, marks); len(known) > 0 || err != nil {
+		return err == nil, err
+	}
+	known, err := s.cfg.Known.CallAll(ctx, marks)
+	return len(slices.Concat(known...)) > 0, err
+}
+
+// excludeAgain upholds the refusal of a list that contradicts liftings, unless the mirror had taken it before them. The rest of it then holds.
+func (s *Service) excludeAgain(ctx context.Context, list query.Exclusions, refusal error) error {
+	if taken, err := s.hasTaken(ctx, Taken(list, "")); !taken || err != nil {
+		return cmp.Or(err, refusal)
+	}
+	s.cfg.Logger.Warn("some lines of the node's list of exclusions are passed over", "why", refusal)
+	return s.cfg.MergeList(ctx, query.Exclusions(orders.List(list).OnlyExclusions()))
 }
 
 // checkInForce is for a list that was taken either before the mirror's last restore or after it. An order

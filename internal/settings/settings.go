@@ -4,7 +4,8 @@
 // The first shard's [shard.Settings] are the mirror's, and an order holds once that shard has it. The others
 // are only told to look there, by the order's node and by the first shard's leader. That call carries no
 // settings, so it does no harm however late it comes. The record is in a shard, and not in the membership group, so
-// that backups and salvages have it.
+// that backups and salvages have it. Hosts and lists are merged as in package orders, and each new leader of the first shard
+// hears the others, so a loss in one shard changes no other's settings.
 //
 // A node's own configuration only gives a new mirror its settings, or changes the scope. [Service.CheckStart] holds it to the data.
 package settings
@@ -17,6 +18,7 @@ import (
 	"maps"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,6 +27,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -55,8 +58,9 @@ type Config struct {
 	Collections          collections.Filter
 	Exclusions           query.Exclusions
 
-	// Exclude carries out a list, and HostNames gives hosts their full names.
+	// Exclude imports a list. MergeList also takes its liftings, and passes over lines that contradict one. HostNames gives hosts their full names.
 	Exclude   func(context.Context, query.Exclusions) error
+	MergeList func(context.Context, query.Exclusions) error
 	HostNames func([]string) ([]string, error)
 	// WaitWhile returns once something has ceased to hold, or the node has stopped.
 	WaitWhile func(context.Context, func() bool) error
@@ -64,6 +68,11 @@ type Config struct {
 	// Order runs [shard.Leader.OrderSettings] on a shard's leader, and Follow runs [Service.Follow].
 	Order  *rpc.Method[shard.SettingsOrder, none]
 	Follow *rpc.Method[[]string, none]
+	// These run [shard.Leader.MergeOrders], [Service.GatherTo], [store.View.KnownOrders] and [shard.Leader.Shared] there.
+	Merge  *rpc.Method[[]orders.Order, none]
+	Gather *rpc.Method[none, none]
+	Known  *rpc.Method[[]orders.Order, []orders.Order]
+	Shared *rpc.Method[none, shard.Shared]
 }
 
 // Service is one node's part in the agreement.
@@ -74,6 +83,8 @@ type Service struct {
 	survey  *rpc.NodeMethod[none, evidence]
 	// keepsScope is set if the node's setting agreed with its data, so that it has asked nobody.
 	keepsScope bool
+	// gathered is the Done channel of the last leader of the first shard that has heard all the others.
+	gathered atomic.Value
 }
 
 // New must be called before the cluster starts.
@@ -81,6 +92,7 @@ func New(cfg Config) *Service {
 	s := &Service{cfg: cfg}
 	cfg.Cluster.Calls().KeepErrors(shard.ErrTooManyFilters)
 	RegisterLeaveList(cfg.Cluster, cfg.FS, cfg.Dir)
+	RegisterLoaded(cfg.Cluster, cfg.DB)
 	s.read = query.OnReplica(cfg.Views, "settings.read", func(v store.View, _ none) (shard.Settings, error) {
 		if h, err := v.Header(); err == nil && h.Format == 0 {
 			return shard.Settings{}, rpc.ErrRetry // A new shard has no collections yet, which would read as all.
@@ -96,6 +108,13 @@ func New(cfg Config) *Service {
 
 // Follow brings a shard up to the first, and waits until the accounts of some hosts have been hidden or shown.
 func (s *Service) Follow(ctx context.Context, l *shard.Leader, hosts []string) error {
+	if l.ID() != 0 && l.PlacesOrders() {
+		if first, err := s.cfg.Shared.Call(ctx, 0, none{}); err != nil {
+			return err
+		} else if err := l.MergeOrders(ctx, first.Orders); err != nil {
+			return err
+		}
+	}
 	if err := l.FollowSettings(ctx, func(ctx context.Context) (shard.Settings, error) { return s.read.Call(ctx, 0, none{}) }); err != nil {
 		return err
 	}
@@ -108,6 +127,7 @@ func (s *Service) Keep(first *shard.Leader) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { s.adoptLaterOrder(first) })
+	wg.Go(func() { s.gatherAll(first) })
 	for ctx, behind := first.Context(), s.allShards(); ctx.Err() == nil; {
 		round, cancel := context.WithTimeout(ctx, 2*patience)
 		answers, _ := s.cfg.Follow.CallAvailable(round, behind, patience) // The rest are asked again.
@@ -174,6 +194,9 @@ func (s *Service) SetCollections(ctx context.Context, patterns []string) error {
 
 // OrderHosts hides or shows the accounts of some hosts. It returns once the order holds.
 func (s *Service) OrderHosts(ctx context.Context, hosts []string, hidden bool) error {
+	if err := s.Gather(ctx); err != nil {
+		return err
+	}
 	changes := shard.HostSet{}
 	for _, host := range hosts {
 		changes[host] = hidden

@@ -72,7 +72,7 @@ func (l *Leader) finishErasures() error {
 	if err != nil {
 		return err
 	}
-	return l.each(l.ctx, done, func(_ int, r *repo) { r.ErasedIn(count) })
+	return l.each(l.ctx, done, func(_ int, r *repo) { r.endErasure(count) })
 }
 
 // dueErasures returns the accounts whose erasure can take a step, each with whether it may still wait for

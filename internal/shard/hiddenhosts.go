@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -19,6 +20,7 @@ import (
 type hiddenHosts struct {
 	set     atomic.Pointer[HostSet] // is replaced by each order, under the log's lock
 	ordered syncx.Signal
+	orders  orders.Set // the shared ones, under the log's lock
 }
 
 // HostSet says of each host whether it is hidden.
@@ -29,7 +31,9 @@ func (h *hiddenHosts) has(host string) bool { return (*h.set.Load())[host] }
 func (h *hiddenHosts) load(v store.View) error {
 	set, err := readHiddenHosts(v)
 	h.set.Store(&set)
-	h.ordered = syncx.NewSignal()
+	if h.ordered = syncx.NewSignal(); err == nil {
+		h.orders, err = v.Orders(orders.HostHiding)
+	}
 	return err
 }
 

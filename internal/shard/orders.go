@@ -2,6 +2,8 @@ package shard
 
 import (
 	"context"
+
+	"github.com/larkfeed/atmirror/internal/orders"
 )
 
 // Order is an operator's instruction about a repo.
@@ -28,7 +30,8 @@ func (l *Leader) Confirm(ctx context.Context) error { return l.log.Lead.Confirm(
 
 // Order carries out an instruction. It calls placed once no later one can come before it.
 func (l *Leader) Order(ctx context.Context, order Order, dids []string, placed func()) error {
-	return l.eachInTurn(ctx, dids, func(_ int, r *repo) {
+	return l.eachOrdered(ctx, dids, func(_ int, r *repo) []orders.Order {
+		rows := r.place(order)
 		switch w := l.world(); {
 		case order == Introduce && r.Removed():
 		case order == Track, order == Introduce:
@@ -44,6 +47,7 @@ func (l *Leader) Order(ctx context.Context, order Order, dids []string, placed f
 		default:
 			r.Resync(w)
 		}
+		return rows
 	}, placed)
 }
 

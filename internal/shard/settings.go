@@ -7,9 +7,11 @@ import (
 	"slices"
 
 	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Settings is a shard's copy of what holds for the whole mirror. Package settings keeps the copies alike.
@@ -41,6 +43,7 @@ type settingsState struct {
 	changed syncx.Signal
 	// following is held from reading the first shard's settings until they are written here, so that no older reading follows.
 	following syncx.LongMutex
+	recent    recentOrders
 }
 
 // ReadSettings returns a shard's settings.
@@ -61,7 +64,11 @@ func (l *Leader) OrderSettings(ctx context.Context, o SettingsOrder, placed func
 	return l.changeSettings(ctx, func(e *entry.Entry) error {
 		placed()
 		e.Header.Excluded, e.Header.RestoreListed = cmp.Or(o.List, e.Header.Excluded), cmp.Or(o.RestoreListed, e.Header.RestoreListed)
-		l.hiddenHosts.change(e, o.Hosts)
+		if e.Header.Format >= version.Sixth {
+			l.placeHosts(e, o.Hosts)
+		} else {
+			l.hiddenHosts.change(e, o.Hosts)
+		}
 		if c := o.Collections; c != nil {
 			return l.setCollections(e, Collections{c.Filter, max(e.Header.FilterChange.Order, c.Order) + 1})
 		}
@@ -75,6 +82,7 @@ func (l *Leader) AdoptCollections(ctx context.Context, c Collections) error {
 }
 
 // FollowSettings gives the shard those of the first, which read must return as they are during its call.
+// A host about which the shard has an order changes only by MergeOrders, since the first shard may have lost that order.
 func (l *Leader) FollowSettings(ctx context.Context, read func(context.Context) (Settings, error)) error {
 	if l.shard == 0 {
 		return nil
@@ -85,17 +93,25 @@ func (l *Leader) FollowSettings(ctx context.Context, read func(context.Context) 
 	if err != nil {
 		return err
 	}
-	hosts := *l.hiddenHosts.set.Load()
-	same := maps.Equal(hosts, want.HiddenHosts)
+	changes := func() HostSet {
+		changes := hostChanges(*l.hiddenHosts.set.Load(), want.HiddenHosts)
+		maps.DeleteFunc(changes, func(host string, _ bool) bool {
+			return l.hiddenHosts.orders[orders.Key{Topic: orders.HostHiding, Name: host}].Status != ""
+		})
+		return changes
+	}
+	var same bool
 	l.log.Locked(func(h *store.Header) {
-		same = same && h.Excluded == want.List && h.FilterChange.Order == want.Collections.Order && slices.Equal(h.Collections, want.Collections.Filter)
+		if h.Format >= version.Sixth {
+			want.List = h.Excluded // Later lists are among the orders.
+		}
+		same = len(changes()) == 0 && h.Excluded == want.List && h.FilterChange.Order == want.Collections.Order && slices.Equal(h.Collections, want.Collections.Filter)
 	})
 	if same {
 		return l.log.Settle(ctx)
 	}
-	changes := hostChanges(hosts, want.HiddenHosts)
 	return l.changeSettings(ctx, func(e *entry.Entry) error {
-		l.hiddenHosts.change(e, changes)
+		l.hiddenHosts.change(e, changes())
 		e.Header.Excluded = want.List
 		return l.setCollections(e, want.Collections)
 	})

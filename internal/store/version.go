@@ -26,6 +26,8 @@ func (s Shard) VersionIn(batch []byte) int {
 			needed = max(needed, version.Sixth)
 		} else if kind == pebble.InternalKeyKindSet && s.isSixthLabelRow(k, value) {
 			needed = max(needed, version.Sixth)
+		} else if kind == pebble.InternalKeyKindSet && bytes.HasPrefix(k, s.Key(kv.TagOrder)) {
+			needed = max(needed, version.Sixth)
 		}
 	}
 }

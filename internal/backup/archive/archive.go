@@ -8,7 +8,8 @@
 //	clusters/ORDER-ORIGIN-ID.json   the mirror's clusters, from restore to restore; only the last may write
 //	heartbeat.json                  when the last of them was running, if it keeps a schedule
 //	restored/ORDER-ORIGIN-ID.json   the heartbeat that a restored cluster first found
-//	exclusions/CLUSTER/N/ORDER.json a shard's list of exclusions
+//	exclusions/CLUSTER/N/ORDER.json a shard's list of exclusions, up to cluster version 5
+//	exclusions/orders/CLUSTER/N/    a shard's orders and liftings, from version 6 on
 //	listed/ORDER-ORIGIN-ID.json     when those lists were last known to be whole
 //
 // A manifest names all the parts that its restore needs, so any manifest can be deleted, and then every part that none names.

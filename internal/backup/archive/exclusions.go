@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/bucket"
+	"github.com/larkfeed/atmirror/internal/orders"
 )
 
 const (
@@ -67,12 +68,15 @@ type List struct {
 	Untracked    []string `json:"untracked,omitempty"`
 	Blocked      []string `json:"blocked,omitempty"`
 	BlockedHosts []string `json:"blockedHosts,omitempty"`
+	// Orders have objects of their own.
+	Orders []orders.Order `json:"-"`
 }
 
 // Add appends another's entries.
 func (l *List) Add(other List) {
 	l.Erased, l.Untracked = append(l.Erased, other.Erased...), append(l.Untracked, other.Untracked...)
 	l.Blocked, l.BlockedHosts = append(l.Blocked, other.Blocked...), append(l.BlockedHosts, other.BlockedHosts...)
+	l.Orders = append(l.Orders, other.Orders...)
 }
 
 // Without returns the entries that another list lacks, whose own must be in order.
@@ -80,7 +84,7 @@ func (l List) Without(other List) List {
 	without := func(names, others []string) []string {
 		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { _, found := slices.BinarySearch(others, name); return found })
 	}
-	return List{without(l.Erased, other.Erased), without(l.Untracked, other.Untracked), without(l.Blocked, other.Blocked), without(l.BlockedHosts, other.BlockedHosts)}
+	return List{without(l.Erased, other.Erased), without(l.Untracked, other.Untracked), without(l.Blocked, other.Blocked), without(l.BlockedHosts, other.BlockedHosts), nil}
 }
 
 // Len counts the entries.
@@ -164,30 +168,11 @@ func (a *Archive) Exclusions(ctx context.Context, clusters ...string) (all List,
 		} else if err := a.getJSON(ctx, listedKey(keys[i]), &listedAt); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return all, at, err
 		}
-		shards, err := a.addLists(ctx, &all, c.ID)
+		shards, err := a.addLists(ctx, &all, c)
 		if err != nil || !listedAt.IsZero() && shards < c.Shards {
 			return all, at, err
 		}
 		at = listedAt
 	}
 	return all, at, nil
-}
-
-// addLists returns how many shards had one.
-func (a *Archive) addLists(ctx context.Context, all *List, cluster string) (shards int, _ error) {
-	keys, err := bucket.Keys(ctx, a, listsDir(cluster))
-	for i, key := range keys {
-		if i+1 < len(keys) && path.Dir(keys[i+1]) == path.Dir(key) {
-			continue
-		}
-		var list List
-		if err := a.getJSON(ctx, key, &list); errors.Is(err, fs.ErrNotExist) {
-			return 0, errors.New("the list of exclusions changed as it was read, so its cluster is still running: try again")
-		} else if err != nil {
-			return 0, err
-		}
-		all.Add(list)
-		shards++
-	}
-	return shards, err
 }

@@ -56,6 +56,7 @@ const (
 // The operator's orders.
 const (
 	TagExclusion = 'O' // Exclusion, DID or host
+	TagOrder     = 'Q' // orders.Topic, DID, host or digest -> place, status
 	TagDropped   = 'W' // -> how many of the shard's erasures this replica's layers are rid of
 )
 

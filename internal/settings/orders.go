@@ -1,0 +1,124 @@
+package settings
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/orders"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
+)
+
+// ordersAtOnce is how many the shards together are sent.
+const ordersAtOnce = 10_000
+
+// PlacesOrders reports whether the cluster's version keeps each order with its place.
+func (s *Service) PlacesOrders() bool { return s.cfg.Cluster.ActiveVersion() >= version.Sixth }
+
+// HomeOf returns the shard that places the orders with o's key.
+func HomeOf(c *cluster.Cluster, o orders.Order) int {
+	if o.Key().Topic.Shared() {
+		return 0
+	}
+	return c.ShardOf(o.Name)
+}
+
+// atHomes passes each shard's orders to fn in chunks, and in their sequence. Each shard goes at its own pace.
+func (s *Service) atHomes(ctx context.Context, list []orders.Order, fn func(context.Context, int, []orders.Order) error) error {
+	parts := make([][]orders.Order, s.cfg.Cluster.Shards())
+	for _, o := range list {
+		home := HomeOf(s.cfg.Cluster, o)
+		parts[home] = append(parts[home], o)
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	for home, part := range parts {
+		g.Go(func() error {
+			for chunk := range slices.Chunk(part, max(1, ordersAtOnce/len(parts))) {
+				if err := fn(ctx, home, chunk); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return g.Wait()
+}
+
+// Known returns the mirror's orders with the keys of some others.
+func (s *Service) Known(ctx context.Context, like []orders.Order) (orders.Set, error) {
+	found := make([][]orders.Order, s.cfg.Cluster.Shards())
+	err := s.atHomes(ctx, like, func(ctx context.Context, home int, chunk []orders.Order) error {
+		known, err := s.cfg.Known.Call(ctx, home, chunk)
+		found[home] = append(found[home], known...)
+		return err
+	})
+	return orders.SetOf(found...), err
+}
+
+// Merge carries out those of some orders that are later than the mirror's own. Those about hosts have yet to be spread.
+func (s *Service) Merge(ctx context.Context, list []orders.Order) error {
+	return s.atHomes(ctx, list, func(ctx context.Context, home int, chunk []orders.Order) error {
+		_, err := s.cfg.Merge.Call(ctx, home, chunk)
+		return err
+	})
+}
+
+// Gather gives the first shard what the others know and it has lost. It passes over those that do not answer soon.
+func (s *Service) Gather(ctx context.Context) (err error) {
+	if s.PlacesOrders() {
+		_, err = s.cfg.Gather.Call(ctx, 0, none{})
+	}
+	return err
+}
+
+// GatherTo is Gather on that shard's leader. Once it has heard all the others, they can learn nothing but from it.
+func (s *Service) GatherTo(ctx context.Context, first *shard.Leader) error {
+	if s.hasGathered(first) {
+		return nil
+	}
+	others := map[int]none{}
+	for shard := 1; shard < s.cfg.Cluster.Shards(); shard++ {
+		others[shard] = none{}
+	}
+	round, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	answers, _ := s.cfg.Shared.CallAvailable(round, others, time.Second) // The rest are asked again.
+	for _, shard := range slices.Sorted(maps.Keys(answers)) {
+		if err := first.Learn(ctx, answers[shard]); err != nil {
+			return err
+		}
+	}
+	if len(answers) == len(others) {
+		s.gathered.Store(first.Context().Done())
+	}
+	return nil
+}
+
+func (s *Service) hasGathered(first *shard.Leader) bool {
+	return s.gathered.Load() == first.Context().Done()
+}
+
+// gatherAll goes on until every shard has been heard.
+func (s *Service) gatherAll(first *shard.Leader) {
+	ctx := first.Context()
+	if !first.PlacesOrders() {
+		for !first.PlacesOrders() && syncx.Sleep(ctx, time.Second) {
+		}
+		first.SettingsChanged().Raise() // The others now keep its hidden hosts as orders.
+	}
+	for ctx.Err() == nil && (s.GatherTo(ctx, first) != nil || !s.hasGathered(first)) {
+		syncx.Sleep(ctx, time.Second)
+	}
+}
+
+// CatchUp runs on each new leader of the other shards, which may have gone back in time unknown to the first.
+func (s *Service) CatchUp(l *shard.Leader) {
+	for ctx := l.Context(); l.PlacesOrders() && s.Follow(ctx, l, nil) != nil && syncx.Sleep(ctx, time.Second); {
+	}
+}

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"strconv"
+
+	"github.com/larkfeed/atmirror/internal/orders"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+)
+
+// From version.Sixth on, the last order for each key has a row. An exclusion that has none counts as the earliest order.
+
+var (
+	listOfTopic  = map[orders.Topic]Exclusion{orders.Erasure: Erased, orders.Tracking: Untracked, orders.Hiding: Hidden, orders.HostHiding: HiddenHost}
+	statusOfList = map[Exclusion]orders.Status{Erased: orders.Erased, Untracked: orders.Untracked, Hidden: orders.Blocked, HiddenHost: orders.Blocked}
+)
+
+func (s Shard) orderKey(k orders.Key) kv.Key {
+	return s.Key(kv.TagOrder).Tag(byte(k.Topic)).Str(k.Name)
+}
+
+// PutOrder replaces the order with the same key.
+func (w *Writes) PutOrder(o orders.Order) {
+	w.Set(w.Shard.orderKey(o.Key()), kv.Key(nil).U64(uint64(o.Place)).Str(string(o.Status)))
+}
+
+func decodeOrder(name string, value []byte) (orders.Order, error) {
+	if len(value) <= 8 {
+		return orders.Order{}, errors.New("the row of an order is too short")
+	}
+	return orders.Order{Status: orders.Status(value[8:]), Name: name, Place: orders.Place(binary.BigEndian.Uint64(value))}, nil
+}
+
+// TakenList is the order which says that the mirror has taken a list.
+func TakenList(digest uint64) orders.Order {
+	return orders.Order{Status: orders.Taken, Name: strconv.FormatUint(digest, 16), Place: orders.Earliest}
+}
+
+func (e Excluded) order() orders.Order {
+	return orders.Order{Status: statusOfList[e.In], Name: e.Name, Place: orders.Earliest}
+}
+
+// Order returns the last order with a key, or zero.
+func (v View) Order(k orders.Key) (o orders.Order, err error) {
+	found, err := v.Get(v.Shard.orderKey(k), func(value []byte) (err error) { o, err = decodeOrder(k.Name, value); return err })
+	if found || err != nil {
+		return o, err
+	} else if k.Topic == orders.Lists {
+		h, err := v.Header()
+		if taken := TakenList(h.Excluded); taken.Name == k.Name {
+			o = taken
+		}
+		return o, err
+	}
+	e := Excluded{listOfTopic[k.Topic], k.Name}
+	if found, err = v.IsExcluded(e); found {
+		o = e.order()
+	}
+	return o, err
+}
+
+// KnownOrders returns those that the shard has with the keys of some others.
+func (v View) KnownOrders(like []orders.Order) (known []orders.Order, _ error) {
+	for _, other := range like {
+		if o, err := v.Order(other.Key()); err != nil {
+			return nil, err
+		} else if o.Status != "" {
+			known = append(known, o)
+		}
+	}
+	return known, nil
+}
+
+// OrderRows returns up to n of the orders that have rows, after a key.
+func (v View) OrderRows(after orders.Key, n int) (rows []orders.Order, err error) {
+	err = v.ScanValues(v.Shard.Key(kv.TagOrder), kv.After([]byte(kv.Key{byte(after.Topic)}.Str(after.Name))), func(rest, value []byte) error {
+		o, err := decodeOrder(string(rest[1:]), value)
+		if err != nil {
+			return err
+		}
+		rows = append(rows, o)
+		return StopUnless(len(rows) < n)
+	})
+	return rows, err
+}
+
+// Orders returns all of them from a topic on. Of hosts that have no row, only the first shard's word counts.
+func (v View) Orders(from orders.Topic) (orders.Set, error) {
+	last := Hidden
+	if v.Shard == 0 {
+		last = HiddenHost
+	}
+	rows, err := v.OrderRows(orders.Key{Topic: from}, math.MaxInt)
+	excluded, listErr := v.Exclusions(Excluded{In: listOfTopic[from]}, last, math.MaxInt)
+	for _, e := range excluded {
+		rows = append(rows, e.order())
+	}
+	h, headerErr := v.Header()
+	if h.Excluded != 0 {
+		rows = append(rows, TakenList(h.Excluded))
+	}
+	return orders.SetOf(rows), errors.Join(err, listErr, headerErr)
+}
