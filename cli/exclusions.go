@@ -121,7 +121,7 @@ func (c *exclusionsImportCmd) Run(ctx context.Context, out io.Writer) error {
 func (c *client) placesOrders(ctx context.Context) (bool, error) {
 	var status cluster.Status
 	err := c.call(ctx, http.MethodGet, "/v1/cluster", nil, &status)
-	return status.Version >= versions.Sixth, err
+	return status.Version.Active >= versions.Sixth, err
 }
 
 // partsOf splits a list into requests.

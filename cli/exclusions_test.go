@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,11 @@ func listFile(t *testing.T, text string) string {
 	path := filepath.Join(t.TempDir(), "exclusions.csv")
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return path
+}
+
+// withoutPlaces gives an exported list as earlier releases wrote it.
+func withoutPlaces(text string) string {
+	return regexp.MustCompile(`(?m)^#.*\n|,ordered_at$|,[-0-9T:.]+Z$`).ReplaceAllString(text, "")
 }
 
 func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
@@ -198,7 +204,7 @@ func TestNeitherARestoreNorASeedBringsBackWhatIsExcluded(t *testing.T) {
 	require.Contains(t, must(t, "hide", host, "--node", m.Addr()), "there: 4.")
 	require.Contains(t, must(t, "status", "--host", host, "--node", m.Addr()), "blocked")
 	text := export(m.Addr())
-	require.Equal(t, exclusionsTitle+"\nerased,"+dids[0]+"\nuntracked,"+dids[1]+"\nblocked,"+dids[2]+"\nblocked,"+host+"\n", text)
+	require.Equal(t, exclusionsTitle+"\nerased,"+dids[0]+"\nuntracked,"+dids[1]+"\nblocked,"+dids[2]+"\nblocked,"+host+"\n", withoutPlaces(text))
 	list, err := readExclusions(listFile(t, text))
 	require.NoError(t, err)
 
@@ -232,7 +238,7 @@ func TestAMistypedDIDIsRefusedAndOneThatGotInCanBeRemoved(t *testing.T) {
 	export := func() string {
 		var out bytes.Buffer
 		require.NoError(t, Program{}.Run(t.Context(), []string{"exclusions", "export", "--node", m.Addr()}, &out, io.Discard))
-		return out.String()
+		return withoutPlaces(out.String())
 	}
 	for _, did := range []string{short, key, capitals} {
 		for _, path := range []string{"/v1/repos/erase", "/v1/repos/hide", "/v1/repos/untrack", "/repos/remove"} {

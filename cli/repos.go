@@ -113,10 +113,16 @@ func (c *untrackCmd) Run(ctx context.Context, out io.Writer) error {
 	return err
 }
 
-// checkDID lets a mistyped DID pass only to lift an order that the mirror holds about it.
+// checkDID lets a DID pass that looks mistyped only if the mirror has loaded it, or to lift an order that the mirror holds about it.
 func (c *didList) checkDID(ctx context.Context, verb, did string) error {
 	err := atp.CheckDID(did)
-	if err != nil && atp.ValidDID(did) && slices.Contains([]string{"track", "unerase", "unhide"}, verb) {
+	if err == nil || !atp.ValidDID(did) {
+		return err
+	}
+	var repo query.RepoInfo
+	if c.call(ctx, http.MethodGet, repoPath(did), nil, &repo) == nil && repo.Rev != 0 {
+		return nil
+	} else if slices.Contains([]string{"track", "unerase", "unhide"}, verb) {
 		if all, _ := c.exclusions(ctx); slices.Contains(slices.Concat(all.Erased, all.Untracked, all.Blocked), did) {
 			return nil
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -69,7 +70,7 @@ func (c *restoreCmd) restore(ctx context.Context, cfg atmirror.Config, out io.Wr
 		if err != nil {
 			return err
 		}
-		return stored.Verify(ctx)
+		return errors.Join(stored.Verify(ctx), checkKeptExclusions(ctx, stored, out))
 	}
 	file := os.Stdin
 	if c.File != "-" {
@@ -88,6 +89,19 @@ func (c *restoreCmd) restore(ctx context.Context, cfg atmirror.Config, out io.Wr
 	whole := backup.Piped(bases.WriteWhole)
 	defer whole.Close()
 	return finish(whole)
+}
+
+// checkKeptExclusions reads the list beside a backup, and says whether a restore could go by it.
+func checkKeptExclusions(ctx context.Context, stored *backup.Stored, out io.Writer) error {
+	_, at, err := backup.KeptExclusions(ctx, nil, stored.Address, stored.Manifest.Cluster, stored.Manifest.Origin)
+	if err != nil {
+		return err
+	} else if at.IsZero() {
+		_, err = fmt.Fprintln(out, "The folder's list of exclusions is missing or damaged, so a restore needs --exclusions or --no-exclusions.")
+	} else {
+		_, err = fmt.Fprintf(out, "The folder has the exclusions as of %s.\n", at.Format(time.RFC3339))
+	}
+	return err
 }
 
 // combine checks all the files, says which gives which shards, and passes on what they amount to.

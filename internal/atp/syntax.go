@@ -71,8 +71,16 @@ func CheckDID(did string) error {
 		return fmt.Errorf("%.80q is not a did:plc or a did:web", did)
 	case plc && (len(id) != 24 || strings.Trim(id, "abcdefghijklmnopqrstuvwxyz234567") != ""):
 		return fmt.Errorf("%.80q is mistyped: a did:plc ends in 24 characters of a-z and 2-7", did)
+	case !plc && !isWebName(did[len("did:web:"):]):
+		return fmt.Errorf("%.80q is mistyped: a did:web ends in a host's name, in small letters and with no final full stop", did)
 	}
 	return nil
+}
+
+// isWebName reports whether s is a host's name in its usual spelling, with or without a port.
+func isWebName(s string) bool {
+	name, port, hasPort := strings.Cut(s, "%3A")
+	return name == strings.ToLower(name) && (name == "localhost" || ValidHandle(name)) && (!hasPort || port != "" && strings.Trim(port, "0123456789") == "")
 }
 
 // ValidNSID reports whether s has the syntax of a collection name.

@@ -23,6 +23,9 @@ var ErrNeedsExclusions = errors.New("this salvage may have lost orders to erase,
 
 // Restoring is a whole backup of which the start has been read, or one in an archive.
 type Restoring struct {
+	// CheckLoaded, if set, may refuse the restore once every shard is loaded.
+	CheckLoaded func() error
+
 	info   Info
 	r      *reader
 	stored *Stored
@@ -81,8 +84,8 @@ func (r *Restoring) Register(c *cluster.Cluster, open bucket.Opener) {
 	r.loader = registerLoader(c, open)
 }
 
-// Into loads the rest into that cluster, which has started. It serves only once the checksum has held, and then check.
-func (r *Restoring) Into(ctx context.Context, c *cluster.Cluster, log *slog.Logger, check func() error) (err error) {
+// Into loads the rest into that cluster, which has started. It serves only once the checksum has held.
+func (r *Restoring) Into(ctx context.Context, c *cluster.Cluster, log *slog.Logger) (err error) {
 	if r.stored != nil {
 		err = r.stored.load(ctx, c, r.loader, log)
 	} else {
@@ -91,8 +94,8 @@ func (r *Restoring) Into(ctx context.Context, c *cluster.Cluster, log *slog.Logg
 			return c.Import(ctx, shard, stream)
 		})
 	}
-	if err == nil {
-		err = check()
+	if err == nil && r.CheckLoaded != nil {
+		err = r.CheckLoaded()
 	}
 	if err == nil {
 		err = c.EndRestore(ctx, rewound(r.info, time.Now()))

@@ -21,6 +21,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/orders"
 	rows "github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
 )
@@ -258,4 +259,10 @@ func TestABackupOutlastsAnyNumberOfLeads(t *testing.T) {
 		require.NoError(t, r.restore())
 		require.Equal(t, 10, r.total(0))
 	}
+}
+
+func (fleeting) MergeOrders(context.Context, int, []orders.Order) error { return nil }
+
+func (fleeting) OrdersSince(context.Context, int, int) ([]orders.Order, int, error) {
+	return nil, 0, nil
 }

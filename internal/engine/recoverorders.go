@@ -11,7 +11,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/settings"
 )
 
 func (n *Node) exclusionsFor(ctx context.Context, order Recovery, needed bool) (query.Exclusions, error) {
@@ -19,7 +21,7 @@ func (n *Node) exclusionsFor(ctx context.Context, order Recovery, needed bool) (
 	var at time.Time
 	var err error
 	if needed && n.cfg.Backups.To != "" {
-		list, at, err = backup.KeptExclusions(ctx, n.cfg.Backups.Open, n.cfg.Backups.To, n.ClusterID())
+		list.Orders, at, err = backup.KeptExclusions(ctx, n.cfg.Backups.Open, n.cfg.Backups.To, n.ClusterID())
 	}
 	if order.Exclusions != nil {
 		if list.Add(archive.List(*order.Exclusions)); order.NoBackup { // The operator's list must do while the store is down.
@@ -29,7 +31,8 @@ func (n *Node) exclusionsFor(ctx context.Context, order Recovery, needed bool) (
 		err = errors.Join(fmt.Errorf("%w: a recovered shard may have lost orders to erase, untrack or hide: "+
 			"give the latest list with --exclusions, or --no-exclusions if it has lost none", cluster.ErrRefused), err)
 	}
-	return query.Exclusions(list), errors.Join(err, checkLeftList(query.Exclusions(list)))
+	named, invalid := checkList(query.Exclusions(list), n.hosts.FullName)
+	return query.Exclusions(named), errors.Join(err, invalid)
 }
 
 // openShards repeats only the orders that the closed shards may have lost, since others may have been lifted.
@@ -38,19 +41,12 @@ func (n *Node) openShards(ctx context.Context, list query.Exclusions) error {
 	if len(shards) == 0 {
 		return nil
 	}
-	for _, dids := range []*[]string{&list.Erased, &list.Untracked, &list.Blocked} {
-		*dids = slices.DeleteFunc(*dids, func(did string) bool { return shards[n.cluster.ShardOf(did)].At == 0 })
-	}
-	if shards[0].At == 0 {
-		list.BlockedHosts = nil
-	}
-	if err := (backupLeaders{n}).Exclude(ctx, archive.List(list)); err != nil {
+	hosts, err := n.repeatOrders(ctx, orders.List(list), func(s int) bool { _, closed := shards[s]; return closed })
+	if err != nil {
 		return err
 	}
 	if first, closed := shards[0]; closed { // The others read the hidden hosts there.
-		if names, err := n.hostNames(list.BlockedHosts); err != nil {
-			return err
-		} else if err := n.openHiding(ctx, map[int]cluster.Recovered{0: first}, names); err != nil {
+		if err := n.openHiding(ctx, map[int]cluster.Recovered{0: first}, hosts); err != nil {
 			return err
 		}
 	}
@@ -59,6 +55,32 @@ func (n *Node) openShards(ctx context.Context, list query.Exclusions) error {
 		return err
 	}
 	return n.openHiding(ctx, shards, slices.Collect(maps.Keys(hidden)))
+}
+
+// repeatOrders gives the closed shards their part of a list. It returns the hosts that the first must settle before it opens.
+func (n *Node) repeatOrders(ctx context.Context, list orders.List, closed func(shard int) bool) (hosts []string, _ error) {
+	lines := slices.DeleteFunc(list.All(), func(o orders.Order) bool { return !closed(settings.HomeOf(n.cluster, o)) })
+	if !n.settings.PlacesOrders() {
+		for i := range lines {
+			lines[i].Place = max(lines[i].Place, orders.Earliest)
+		}
+		plain := orders.List{Orders: lines}.WithoutPlaces()
+		return plain.BlockedHosts, backupLeaders{n}.Exclude(ctx, archive.List(plain))
+	} else if err := n.settings.Gather(ctx); err != nil {
+		return nil, err
+	}
+	known, err := n.settings.Known(ctx, slices.DeleteFunc(slices.Clone(lines), func(o orders.Order) bool { return o.Place != orders.Unplaced }))
+	if err != nil {
+		return nil, err
+	}
+	known.Add(list.Orders)
+	if err := known.Check(lines); err != nil {
+		return nil, fmt.Errorf("%w: %w, and repeat this command", cluster.ErrRefused, err)
+	} else if err := n.settings.Merge(ctx, lines); err != nil {
+		return nil, err
+	}
+	shared, err := n.settings.Shared(ctx)
+	return hostsIn(shared), err
 }
 
 // openHiding opens shards once they have hidden the accounts of some hosts.

@@ -109,16 +109,13 @@ func Restore(ctx context.Context, cfg Config) error {
 	c := cluster.New(member)
 	leave := settings.RegisterLeaveList(c, cfg.FS, cfg.Dir)
 	loaded := settings.RegisterLoaded(c, db)
-	check := func() error {
-		if member.Restore.Version < version.Sixth {
-			return nil
-		}
-		return list.checkLoaded(ctx, loaded)
+	if member.Restore.Version >= version.Sixth {
+		from.CheckLoaded = func() error { return list.checkLoaded(ctx, loaded) }
 	}
 	from.Register(c, cfg.Backups.Open)
 	if err = c.Start(ctx); err == nil {
 		if err = settings.LeaveList(ctx, leave, cfg.Exclusions, cfg.Logger); err == nil {
-			err = from.Into(ctx, c, cfg.Logger, check)
+			err = from.Into(ctx, c, cfg.Logger)
 		}
 		if err == nil {
 			err = c.Close()

@@ -17,10 +17,16 @@ import (
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
+// withoutPlaces keeps a cluster at the last version in which a lifting leaves no trace.
+func withoutPlaces(c *Config) {
+	c.Versions = version.Range{Oldest: version.First, Newest: version.PacksInColumns}
+}
+
 func TestARestoredMirrorTakesTheListThatItsBackupSaysItHas(t *testing.T) {
-	w := newWorld(t, small(15, 3), quiet)
+	w := newWorld(t, small(15, 3), quiet, withoutPlaces)
 	ctx, list := t.Context(), query.Exclusions{Blocked: []string{w.net.Repo(0).DID()}}
 	listed := func() query.Exclusions {
 		page, err := w.node.Exclusions(ctx, "", 10)
@@ -149,7 +155,7 @@ func TestANodeThatJoinsARestoredMirrorWaitsForItsList(t *testing.T) {
 
 // Format 2 noted a list in the same way before a restore and after it.
 func TestAListThatMayHaveBeenLiftedSinceARestoreIsNotTakenAgain(t *testing.T) {
-	w := newWorld(t, small(18, 4), quiet)
+	w := newWorld(t, small(18, 4), quiet, withoutPlaces)
 	w.converge()
 	ctx, list := t.Context(), query.Exclusions{Blocked: []string{w.net.Repo(0).DID(), w.net.Repo(1).DID()}}
 	var file bytes.Buffer

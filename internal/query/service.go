@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/identitycache"
@@ -69,6 +70,7 @@ type calls struct {
 	repo       *rpc.Method[string, RepoInfo]
 	identities *rpc.Method[[]string, []Identity]
 	progress   *rpc.Method[[]string, shardProgress]
+	orders     *rpc.Method[ordersRequest, []orders.Order]
 	exclusions *rpc.Method[exclusionsRequest, []store.Excluded]
 }
 
@@ -89,6 +91,7 @@ func New(cfg Config) *Service {
 		repo:         OnReplica(q.views, "repo.info", readRepo),
 		identities:   rpc.Register(q.cluster.Calls(), "repo.identities", rpc.AnyReplica, q.readIdentities),
 		progress:     OnReplica(q.views, "progress", readProgress),
+		orders:       OnReplica(q.views, "orders.rows", readOrders),
 		exclusions:   OnReplica(q.views, "exclusions", readExclusions),
 	}
 	q.rankings = q.registerRankings()

@@ -69,6 +69,12 @@ func (s *Service) Merge(ctx context.Context, list []orders.Order) error {
 	})
 }
 
+// Shared returns the first shard's orders about hosts and lists.
+func (s *Service) Shared(ctx context.Context) ([]orders.Order, error) {
+	first, err := s.cfg.Shared.Call(ctx, 0, none{})
+	return first.Orders, err
+}
+
 // Gather gives the first shard what the others know and it has lost. It passes over those that do not answer soon.
 func (s *Service) Gather(ctx context.Context) (err error) {
 	if s.PlacesOrders() {

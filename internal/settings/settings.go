@@ -109,9 +109,9 @@ func New(cfg Config) *Service {
 // Follow brings a shard up to the first, and waits until the accounts of some hosts have been hidden or shown.
 func (s *Service) Follow(ctx context.Context, l *shard.Leader, hosts []string) error {
 	if l.ID() != 0 && l.PlacesOrders() {
-		if first, err := s.cfg.Shared.Call(ctx, 0, none{}); err != nil {
+		if shared, err := s.Shared(ctx); err != nil {
 			return err
-		} else if err := l.MergeOrders(ctx, first.Orders); err != nil {
+		} else if err := l.MergeOrders(ctx, shared); err != nil {
 			return err
 		}
 	}

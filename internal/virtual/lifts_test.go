@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 func TestALiftHoldsOrIsRefused(t *testing.T) { playSeeds(t, "TestLiftsChild", 1) }
@@ -22,6 +23,7 @@ func liftsWithoutTheStore(a *archived) {
 	t := a.t
 	down := func(context.Context, string, string) error { return errors.New("no answer") }
 	a.size, a.cfg.Shards, a.cfg.Backups.To, a.cfg.Backups.Every = 1, 2, folder, 10*time.Second
+	a.cfg.Versions = version.Range{Oldest: version.First, Newest: version.PacksInColumns} // Later ones need refuse nothing.
 	a.found("")
 	a.commit(0, time.Minute)
 	a.save()

@@ -177,6 +177,7 @@ func (a *archived) restartAll() {
 		a.configs[machineOf(n)].FS = cfg.FS
 		a.kill(n)
 		cfg.Net = a.net.Process(machineOf(n))
+		a.configs[machineOf(n)] = cfg
 		configs = append(configs, cfg)
 	}
 	a.nodes = syncx.Together(configs, func(cfg engine.Config) *engine.Node {

@@ -4,10 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func TestARestoreKeepsAnAccountThatWasTrackedAgain(t *testing.T) { playSeeds(t, "TestRetrackChild", 1) }
@@ -34,8 +31,7 @@ func TestLateLiftingChild(t *testing.T) {
 		require.NoError(a.t, a.nodes[0].Track(a.ctx, a.did(0)))
 		a.killAll()
 		a.found(folder)
-		untracked := a.exclusions().Untracked
-		testenv.ExpectFailure(a.t, func(t assert.TestingT) { assert.Empty(t, untracked) })
+		require.Empty(a.t, a.exclusions().Untracked)
 	})
 }
 

@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/orders"
+	"github.com/larkfeed/atmirror/internal/query"
+)
+
+func (w *world) excluded() query.Exclusions {
+	page, err := w.node.Exclusions(w.t.Context(), "", 100)
+	require.NoError(w.t, err)
+	return page.Exclusions
+}
+
+func (w *world) placedOrders() (all query.Exclusions) {
+	for cursor, more := "", true; more; more = cursor != "" {
+		page, err := w.node.Orders(w.t.Context(), cursor, 1)
+		require.NoError(w.t, err)
+		all.Orders, cursor = append(all.Orders, page.Orders...), page.Cursor
+	}
+	return all
+}
+
+func TestANodeWithAnotherListDoesNotMakeTheFirstNewAgain(t *testing.T) {
+	w := newWorld(t, small(22, 3), quiet)
+	first := query.Exclusions{Untracked: []string{w.net.Repo(0).DID()}}
+	second := query.Exclusions{Blocked: []string{w.net.Repo(1).DID()}}
+	w.start(func(c *Config) { c.Exclusions = first })
+	require.NoError(t, w.node.Track(t.Context(), first.Untracked))
+	w.start(func(c *Config) { c.Exclusions = second })
+	w.start(func(c *Config) { c.Exclusions = first })
+	require.Equal(t, second, w.excluded())
+}
+
+func TestAnImportUndoesNoLiftingAndLiftsNothing(t *testing.T) {
+	w := newWorld(t, small(23, 3), quiet)
+	ctx, one, other := t.Context(), []string{w.net.Repo(0).DID()}, []string{w.net.Repo(1).DID()}
+	require.NoError(t, w.node.Untrack(ctx, one))
+	stale := w.placedOrders()
+	require.NoError(t, w.node.Track(ctx, one))
+	require.ErrorContains(t, w.node.Exclude(ctx, query.Exclusions{Erased: other, Untracked: one}), "untracked,"+one[0])
+	outdated, err := w.node.Import(ctx, stale)
+	require.NoError(t, err)
+	require.Equal(t, 1, outdated)
+	require.Zero(t, w.excluded())
+
+	// Another mirror's clock is a year ahead.
+	later := orders.Place(time.Now().AddDate(1, 0, 0).UnixMicro())
+	foreign := query.Exclusions{Orders: []orders.Order{{Status: orders.Unblocked, Name: one[0], Place: later}, {Status: orders.Blocked, Name: other[0], Place: later}}}
+	require.NoError(t, w.node.Hide(ctx, one))
+	require.NoError(t, w.node.Exclude(ctx, foreign))
+	require.Len(t, w.excluded().Blocked, 2)
+	require.NoError(t, w.node.Unhide(ctx, other))
+	require.NoError(t, w.node.Exclude(ctx, foreign))
+	require.Equal(t, one, w.excluded().Blocked)
+}
+
+func TestARestoreJudgesItsListByTheBackup(t *testing.T) {
+	w := newWorld(t, small(24, 3), quiet)
+	ctx, standing, other := t.Context(), query.Exclusions{Untracked: []string{w.net.Repo(0).DID()}}, []string{w.net.Repo(1).DID()}
+	w.start(func(c *Config) { c.Exclusions = standing })
+	require.NoError(t, w.node.Track(ctx, standing.Untracked))
+	require.NoError(t, w.node.Hide(ctx, other))
+	var file bytes.Buffer
+	require.NoError(t, w.node.Backups().Write(ctx, &file, nil))
+	restore := func(list query.Exclusions) (string, error) {
+		dir := t.TempDir()
+		return dir, Restore(ctx, Config{Dir: dir, CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: bytes.NewReader(file.Bytes()), Exclusions: list, DemandsExclusions: true})
+	}
+	_, err := restore(standing)
+	require.ErrorContains(t, err, "were started with this list")
+	_, err = restore(query.Exclusions{Untracked: standing.Untracked, Blocked: other})
+	require.ErrorIs(t, err, orders.ErrLifted)
+
+	require.NoError(t, w.node.Unhide(ctx, other))
+	dir, err := restore(w.placedOrders())
+	require.NoError(t, err)
+	w.start(func(c *Config) { c.Dir = dir })
+	require.Zero(t, w.excluded())
+}
