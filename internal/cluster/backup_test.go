@@ -261,8 +261,8 @@ func TestABackupOutlastsAnyNumberOfLeads(t *testing.T) {
 	}
 }
 
-func (fleeting) MergeOrders(context.Context, int, []orders.Order) error { return nil }
+func (leaders) MergeOrders(context.Context, int, []orders.Order) error { return nil }
 
-func (fleeting) OrdersSince(context.Context, int, int) ([]orders.Order, int, error) {
+func (leaders) OrdersSince(context.Context, int, int) ([]orders.Order, int, error) {
 	return nil, 0, nil
 }
