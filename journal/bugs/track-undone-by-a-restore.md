@@ -8,6 +8,8 @@
 
 **Cost.** With `--backup-to`, each `track` reads its shards' exclusions, and uploads those that have changed. That was not timed. While the store is down, it gives `NotBackedUp` if a shard's list has changed, or was last checked over an hour ago, even for an account that was never excluded. The order is in force all the same.
 
-**Left.** Orders and liftings still have no order among themselves. A bucket that the mirror had stopped writing to before the `track` still purges the account. And a lifting that came after the backup is lost, which `virtual.TestARestoreKeepsALiftingThatCameAfterTheBackup` shows as an expected failure.
+**Left.** Up to cluster version 5, a bucket that the mirror had stopped writing to before the `track` still purges the account, and a lifting that came after the backup is lost. Version 6 has [one order of orders](../one-order-of-orders.md).
+
+**Wrong guess.** The first tests passed without the fix. Their cluster of one was founded anew, and never restored.
 
 **Test.** `virtual.TestARestoreKeepsAnAccountThatWasTrackedAgain`. `TestALiftHoldsOrIsRefused` had demanded the bug, a `track` that succeeds while the store is down, and now demands the error.
