@@ -35,7 +35,7 @@ var afterALoss = map[string]string{
 	"it skips every number that was given out in the lost time": `Header.LogFloor Header.Erasures`,
 	"it is the mirror's, and shard.Present brings it":           `Header.Scope Header.Narrowed TagAppInfo TagConsumer`,
 	"it is the mirror's, and package settings or the list of exclusions brings it": `
-		Header.Collections Header.FilterChange Header.Excluded Header.RestoreListed TagExclusion`,
+		Header.Collections Header.FilterChange Header.Excluded Header.RestoreListed TagExclusion TagOrder`,
 }
 
 func TestAllThatAShardStoresHasARuleForALoss(t *testing.T) {

@@ -152,13 +152,13 @@ func (a *archived) copyDisks() (goBack func(...*engine.Node)) {
 		for _, n := range nodes {
 			old[n.Cluster().Name()] = disks[machineOf(n)]
 		}
-		a.restartWith(func(cfg *engine.Config) { cfg.FS = pick(old[cfg.PeerListen] != nil, old[cfg.PeerListen], cfg.FS) })
+		a.restartAllWith(func(cfg *engine.Config) { cfg.FS = pick(old[cfg.PeerListen] != nil, old[cfg.PeerListen], cfg.FS) })
 		time.Sleep(90 * time.Second)
 	}
 }
 
-// restartWith is restartAll with a lasting change of the nodes' settings.
-func (a *archived) restartWith(change func(*engine.Config)) {
+// restartAllWith is restartAll with a lasting change of the nodes' settings.
+func (a *archived) restartAllWith(change func(*engine.Config)) {
 	for _, n := range a.nodes {
 		change(&a.configs[machineOf(n)])
 	}
@@ -198,7 +198,7 @@ func firstShardGoesBack(a *archived) {
 			healthy = append(healthy, a.did(i)...)
 		}
 	}
-	a.restartWith(func(cfg *engine.Config) { cfg.Exclusions.Untracked = healthy[:1] })
+	a.restartAllWith(func(cfg *engine.Config) { cfg.Exclusions.Untracked = healthy[:1] })
 	info, err := a.nodes[0].Repo(a.ctx, healthy[1])
 	require.NoError(a.t, errors.Join(err, a.nodes[0].Track(a.ctx, healthy[:1]), a.nodes[0].HideHosts(a.ctx, []string{info.Host}, true)))
 	goBack(a.holderOf(0))
@@ -231,7 +231,7 @@ func scheduleAfterARestore(a *archived) {
 	a.cfg.Backups.To = ""
 	a.found(folder)
 	require.NoError(a.t, errors.Join(lift()...))
-	a.restartWith(func(cfg *engine.Config) { cfg.Backups.To = folder })
+	a.restartAllWith(func(cfg *engine.Config) { cfg.Backups.To = folder })
 	time.Sleep(2 * time.Minute)
 	require.Zero(a.t, a.exclusions())
 	require.Empty(a.t, a.status().ListError)
@@ -264,7 +264,7 @@ func backupFromBeforeTheRaise(a *archived) {
 	a.save()
 	require.NoError(a.t, a.nodes[0].Hide(a.ctx, a.did(3)))
 	a.cfg.Versions = version.Program()
-	a.restartWith(func(cfg *engine.Config) { cfg.Versions = version.Program() })
+	a.restartAllWith(func(cfg *engine.Config) { cfg.Versions = version.Program() })
 	a.awaitBalance()
 	_, err := a.nodes[0].Cluster().RaiseVersion(a.ctx)
 	require.NoError(a.t, errors.Join(err, errors.Join(lift()...), a.nodes[0].Erase(a.ctx, a.did(4))))
