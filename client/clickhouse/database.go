@@ -28,6 +28,8 @@ const (
 	maxIdle      = 256
 	maxReply     = 64 << 20
 	maxErrorText = 1000
+
+	unknownSetting = "115"
 )
 
 // settings go with every query, so that nothing rests on the user's profile.
@@ -46,7 +48,7 @@ var settings = url.Values{
 
 // lastingCodes are the server's errors that need a person: an unknown name or setting or bad syntax, as from
 // an old server, an unknown database, a wrong user or password, and a lack of rights. All others are tried again.
-var lastingCodes = []string{"47", "62", "115", "81", "192", "193", "194", "516", "164", "497"}
+var lastingCodes = []string{"47", "62", unknownSetting, "81", "192", "193", "194", "516", "164", "497"}
 
 // database is one database of a server, over HTTP.
 type database struct {
@@ -149,6 +151,9 @@ func (d *database) post(ctx context.Context, params url.Values, body []byte) ([]
 		return text, nil
 	}
 	err = fmt.Errorf("ClickHouse at %s: %s: %s", d.server.Host, resp.Status, bytes.TrimSpace(text[:min(len(text), maxErrorText)]))
+	if code == unknownSetting {
+		err = fmt.Errorf("the sink needs ClickHouse 26.2 or later: %w", err)
+	}
 	// A reply without a code is a proxy's.
 	if slices.Contains(lastingCodes, code) || code == "" && !nodeapi.MayPass(resp.StatusCode) {
 		return nil, err

@@ -28,7 +28,7 @@ func (s *session) forget(ctx context.Context, lost client.Lost) error {
 		if err != nil {
 			return err
 		} else if len(repos) == 0 {
-			return s.log.commit(ctx, func(next *state, _ uint64) { next.Lost = nil })
+			return s.endForgetting(ctx)
 		}
 		var changes []client.Change
 		for _, repo := range repos {
@@ -47,4 +47,21 @@ func (s *session) forget(ctx context.Context, lost client.Lost) error {
 			return err
 		}
 	}
+}
+
+// endForgetting takes the forgotten accounts' content off the disk, since the feed says nothing more of one that has been erased.
+// The rows that mark their records as deleted stay, and outrank an insert that comes late.
+func (s *session) endForgetting(ctx context.Context) error {
+	const forgotten = `did IN (SELECT did FROM atmirror_repos GROUP BY did HAVING tupleElement(max(head), 3) = '')`
+	var before uint64
+	err := s.log.commit(ctx, func(_ *state, number uint64) { before = firstVersion(number) })
+	if err == nil {
+		err = s.db.exec(ctx,
+			fmt.Sprintf(`ALTER TABLE atmirror_records DELETE WHERE deleted = 0 AND version < %d AND %s`, before, forgotten),
+			fmt.Sprintf(`ALTER TABLE atmirror_repos UPDATE identity = (identity.1, '', '') WHERE identity.1 < %d AND %s`, before, forgotten))
+	}
+	if err != nil {
+		return err
+	}
+	return s.log.commit(ctx, func(next *state, _ uint64) { next.Lost = nil })
 }

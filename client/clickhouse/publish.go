@@ -15,16 +15,17 @@ func (b batch) version() string {
 
 // publish copies a committed batch to where it is read, and drops it.
 // Any number of sinks may do so, at any time: once it is dropped they copy nothing.
+// The materialized views come first, so that one which fails can be made again from records that lack the batch too.
 func (s *session) publish(ctx context.Context, b batch) error {
+	if err := s.sendToViews(ctx, b); err != nil {
+		return err
+	}
 	for step := range b.Steps {
 		err := s.db.exec(ctx, `INSERT INTO atmirror_records
 			SELECT did, collection, rkey, if(sign = 1, cid, ''), if(sign = 1, record, ''), if(sign = 1, cbor, ''), rev, arrived_at, `+b.version()+`, sign = -1 `+b.records(step))
 		if err != nil {
 			return err
 		}
-	}
-	if err := s.sendToViews(ctx, b); err != nil {
-		return err
 	}
 	err := s.db.exec(ctx, fmt.Sprintf(`INSERT INTO atmirror_repos SELECT did, (%[1]s, rev, status), (if(has_identity, %[1]s, 0), handle, host) %s AND sign = 0`, b.version(), b.rows()))
 	if err == nil && b.Erases {

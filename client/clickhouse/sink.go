@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -61,7 +62,7 @@ type Sink struct {
 }
 
 // Run rides out failures of nodes and of the database. It returns nil once ctx
-// ends, or else an error that needs a person.
+// ends with no batch half published, or else an error that needs a person.
 func (s Sink) Run(ctx context.Context) error {
 	db, err := newDatabase(s.Database)
 	if err != nil {
@@ -74,7 +75,7 @@ func (s Sink) Run(ctx context.Context) error {
 	}
 	writer := rand.Text()
 	var previous *session
-	return follower.Run(ctx, func(node string) (bool, error) {
+	err = follower.Run(ctx, func(node string) (bool, error) {
 		next := &session{Follower: follower, db: db, previous: previous}
 		committed, err := next.run(ctx, node, writer)
 		if next.previous == nil {
@@ -82,7 +83,14 @@ func (s Sink) Run(ctx context.Context) error {
 		}
 		return committed, err
 	})
+	if err == nil && previous != nil && previous.log != nil && len(previous.log.state.Batches) > 0 && !errors.Is(previous.log.err, errOvertaken) {
+		return errHalfPublished
+	}
+	return err
 }
+
+var errHalfPublished = errors.New("the sink has stopped in the middle of a batch, which it finishes at its next start: " +
+	"drop any materialized view that fails, and fill none before the sink has stopped cleanly")
 
 // session is one turn at writing the database.
 type session struct {
@@ -181,7 +189,7 @@ func (s *session) follow(ctx, lasting context.Context, node string) (committed b
 	for _, w := range workers {
 		err = cmp.Or(w.publishing.Wait(), err)
 	}
-	if plan := s.PlanRewind(err, cursors, true, true); plan != nil {
+	if plan := s.PlanRewind(err, s.log.current().Cursors, true, true); plan != nil {
 		err = cmp.Or(s.rewind(lasting, plan), plan.Done)
 	}
 	return committed, err

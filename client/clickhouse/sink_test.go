@@ -41,6 +41,11 @@ func TestSessionsOnClickHouse(t *testing.T) {
 		"a_batch_is_staged_beside_the_last":    (*fixture).overlap,
 		"nothing_passes_an_unpublished_batch":  (*fixture).failedOverlap,
 		"lost_shards_are_forgotten":            (*fixture).lostShards,
+		"a_row_that_goes_is_the_row_that_came": (*fixture).datedView,
+		"a_failing_view_is_made_again":         (*fixture).remadeView,
+		"a_forgotten_account_leaves_no_text":   (*fixture).forgottenText,
+		"a_stop_in_a_batch_is_not_clean":       (*fixture).uncleanStop,
+		"a_rewind_keeps_a_committed_cursor":    (*fixture).rewindBesideABatch,
 		"strange_databases_are_refused":        (*fixture).refusals,
 	} {
 		t.Run(name, func(t *testing.T) {

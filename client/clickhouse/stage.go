@@ -71,13 +71,13 @@ func (s *session) stage(ctx context.Context, b *batch, changes []client.Change) 
 // The feed cannot always say what they are.
 func (s *session) stageEmptying(ctx context.Context, b *batch, dids []string) error {
 	err := s.db.exec(ctx, fmt.Sprintf(`
-		INSERT INTO atmirror_staged (term, batch, step, sign, arrived_at, %[1]s)
+		INSERT INTO atmirror_staged (term, batch, step, sign, %[1]s)
 		WITH own AS (SELECT * %[2]s AND sign != 0 AND did IN %[3]s)
-		SELECT %[4]d, %[5]d, %[6]d + intDiv(sum(%[7]d + length(record) + length(cbor)) OVER (ROWS UNBOUNDED PRECEDING), %[8]d), -1, now64(6), %[1]s FROM (
+		SELECT %[4]d, %[5]d, %[6]d + intDiv(sum(%[7]d + length(record) + length(cbor)) OVER (ROWS UNBOUNDED PRECEDING), %[8]d), -1, %[1]s FROM (
 			SELECT %[1]s FROM records WHERE did IN %[3]s AND (did, collection, rkey) NOT IN (SELECT did, collection, rkey FROM own)
 			UNION ALL
 			SELECT %[1]s FROM own WHERE sign = 1 AND (did, collection, rkey, step) IN (SELECT did, collection, rkey, max(step) FROM own GROUP BY ALL))`,
-		`did, collection, rkey, cid, record, cbor`, b.rows(), list(dids), b.Term, b.Number, b.Steps, sink.OpBytes, s.Limits.RunBytes))
+		recordColumns, b.rows(), list(dids), b.Term, b.Number, b.Steps, sink.OpBytes, s.Limits.RunBytes))
 	if err != nil {
 		return err
 	}

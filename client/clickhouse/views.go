@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -31,8 +32,8 @@ func (s *session) sendToViews(ctx context.Context, b batch) error {
 	if b.Views.Done {
 		return nil
 	}
-	hasViews, err := s.prepareViews(ctx)
-	if err != nil || !hasViews {
+	views, err := s.prepareViews(ctx)
+	if err != nil || len(views) == 0 {
 		return err
 	}
 	first := b.Views.Run == ""
@@ -45,7 +46,7 @@ func (s *session) sendToViews(ctx context.Context, b batch) error {
 		}
 	}
 	for step := range b.Steps {
-		err := s.db.insertOnce(ctx, fmt.Sprintf("%s/%d", b.Token, step), `INSERT INTO changes SELECT `+recordColumns+`, sign `+b.records(step))
+		err := s.db.insertOnce(ctx, fmt.Sprintf("%s/%d", b.Token, step), `INSERT INTO changes `+b.changes(step, slices.ContainsFunc(views, readsDates.MatchString)))
 		if !errors.Is(err, syscall.ECONNREFUSED) {
 			s.known.Delete(b.Token)
 		}
@@ -64,6 +65,26 @@ func (s *session) sendToViews(ctx context.Context, b batch) error {
 		s.known.Delete(b.Token)
 	}
 	return err
+}
+
+// readsDates matches a view's query if it may use rev or arrived_at.
+var readsDates = regexp.MustCompile(`(?i)\b(rev|arrived_at|columns)\b|\*`)
+
+// changes is the query for a step's rows of the table changes. The feed does not say when a record that goes had come.
+// If the views ask, that is looked up, so that the row with the sign -1 cancels the one with 1.
+func (b batch) changes(step uint32, dated bool) string {
+	if !dated {
+		return `SELECT ` + recordColumns + `, sign ` + b.records(step)
+	}
+	return fmt.Sprintf(`SELECT did, collection, rkey, cid, record, cbor, if(sign = -1 AND found, came.1, rev), if(sign = -1 AND found, came.2, arrived_at), sign
+		FROM (SELECT * %[1]s) AS sent LEFT JOIN (
+			SELECT did, collection, rkey, true AS found, argMax((rev, arrived_at), version) AS came FROM (
+				SELECT did, collection, rkey, rev, arrived_at, version FROM atmirror_records
+				WHERE (collection, did, rkey) IN (SELECT collection, did, rkey %[1]s AND sign = -1) AND version < %[2]d
+				UNION ALL
+				SELECT did, collection, rkey, rev, arrived_at, %[3]s AS version %[4]s AND sign = 1 AND step < %[5]d)
+			GROUP BY did, collection, rkey) AS earlier USING (did, collection, rkey)`,
+		b.records(step), firstVersion(b.Commit), b.version(), b.rows(), step)
 }
 
 func (s *session) commitSending(ctx context.Context, b batch) error {
@@ -106,25 +127,28 @@ func (d *database) refuseUntilChecked(ctx context.Context) error {
 }
 
 // prepareViews makes the tables that materialized views fill from changes, however
-// indirectly, remember tokens and sync their files. It reports whether there are any.
-func (s *session) prepareViews(ctx context.Context) (bool, error) {
+// indirectly, remember tokens and sync their files. It returns the views' queries.
+func (s *session) prepareViews(ctx context.Context) (views []string, _ error) {
 	type table struct {
-		Database, Name, Engine, Settings string
-		Feeds                            [][]string // databases and names
+		Database, Name, Engine, Settings, Query string
+		Feeds                                   [][]string // databases and names
 	}
 	seen := map[string]bool{}
 	for names := []string{`(currentDatabase(), 'changes')`}; len(names) > 0; {
 		found, err := query[table](ctx, s.db, `
-			SELECT database, name, engine, engine_full AS settings, arrayMap((d, t) -> [d, t],
+			SELECT database, name, engine, engine_full AS settings, as_select AS query, arrayMap((d, t) -> [d, t],
 				arrayPushBack(dependencies_database, target_database), arrayPushBack(dependencies_table, target_table)) AS feeds
 			FROM system.tables WHERE (database, name) IN [`+strings.Join(names, ", ")+`]`)
 		if err != nil {
-			return false, err
+			return nil, err
 		} else if len(found) < len(names) {
-			return false, sink.Passing(fmt.Errorf("the sink's user cannot see all of these tables, which its inserts fill: %s", strings.Join(names, ", ")))
+			return nil, sink.Passing(fmt.Errorf("the sink's user cannot see all of these tables, which its inserts fill: %s", strings.Join(names, ", ")))
 		}
 		names = nil
 		for _, t := range found {
+			if seen[list([]string{t.Database, t.Name})] {
+				views = append(views, t.Query)
+			}
 			for _, fed := range t.Feeds {
 				if name := list(fed); fed[1] != "" && !seen[name] {
 					seen[name], names = true, append(names, name)
@@ -135,10 +159,10 @@ func (s *session) prepareViews(ctx context.Context) (bool, error) {
 			if lacks && strings.HasSuffix(t.Engine, "MergeTree") {
 				s.Logger.Info("the sink changes the settings of a materialized view's table, so that it counts each change once", "table", t.Name, "settings", needed)
 				if err := s.db.exec(ctx, `ALTER TABLE `+identifier(t.Database)+`.`+identifier(t.Name)+` MODIFY SETTING `+needed); err != nil {
-					return false, err
+					return nil, err
 				}
 			}
 		}
 	}
-	return len(seen) > 0, nil
+	return views, nil
 }

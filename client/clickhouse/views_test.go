@@ -78,3 +78,37 @@ func (f *fixture) erasure() {
 	require.NoError(f, f.write(s, "4", []client.Change{change("snapshot", "a", "1 - z")}))
 	f.holds("y:1 z:1")
 }
+
+func (f *fixture) datedView() {
+	f.sql(`CREATE MATERIALIZED VIEW dated ENGINE = SummingMergeTree ORDER BY (rev, arrived_at) AS SELECT rev, arrived_at, sum(sign) AS n FROM changes GROUP BY ALL`)
+	s, now := f.begun(), int64(0)
+	next := func(kind, did string, ops ...string) []client.Change {
+		c := change(kind, did, ops...)
+		now++
+		c.Rev, c.TimeUS = fmt.Sprint(now), now
+		return []client.Change{c}
+	}
+	require.NoError(f, f.write(s, "1", next("snapshot", "a", "1 - x", "2 - x", "3 - x"), next("snapshot", "b", "1 - y")))
+	require.NoError(f, f.write(s, "2", next("commit", "a", "1 x -", "2 x z"), next("commit", "a", "2 z w"), next("commit", "b", "2 - y"), next("purge", "b")))
+	require.Equal(f, f.sql(`SELECT rev, arrived_at, count() FROM records GROUP BY ALL ORDER BY ALL`), f.sql(`SELECT rev, arrived_at, sum(n) AS total FROM dated GROUP BY ALL HAVING total != 0 ORDER BY ALL`))
+	f.holds("w:1 x:1")
+}
+
+func (f *fixture) remadeView() {
+	const view = `CREATE MATERIALIZED VIEW numbers ENGINE = SummingMergeTree ORDER BY k AS SELECT %s(record) AS k, sum(sign) AS n FROM changes GROUP BY k`
+	f.sql(fmt.Sprintf(view, "toInt8"))
+	require.Error(f, f.write(f.begun(), "1", oneRecord))
+	f.sql(`DROP VIEW numbers SYNC; ` + fmt.Sprintf(view, "toInt8OrZero") + `; INSERT INTO numbers SELECT toInt8OrZero(record) AS k, count() FROM records GROUP BY k`)
+	f.begun()
+	require.Equal(f, "1", f.sql(`SELECT sum(n) FROM numbers`))
+	f.holds("x:1")
+}
+
+func (f *fixture) forgottenText() {
+	f.sql(`ALTER TABLE atmirror_records MODIFY SETTING max_bytes_to_merge_at_max_space_in_pool = 1`)
+	s := f.begun()
+	require.NoError(f, f.write(s, "1", oneRecord))
+	require.NoError(f, s.forget(f.Context(), client.Lost{Shards: []int{0}, Of: 1}))
+	f.sql("ALTER TABLE atmirror_records DELETE WHERE false SETTINGS mutations_sync = 1")
+	require.Equal(f, "0", f.sql(`SELECT count() FROM atmirror_records WHERE record != ''`))
+}

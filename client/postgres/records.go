@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -114,12 +115,56 @@ func WriteRecords(ctx context.Context, tx pgx.Tx, changes []client.Change) error
 	for _, step := range []struct {
 		sql  string
 		rows [][]any
-	}{{updateRepos, repos}, {deleteRepos, emptied}, {deleteRecords, deleted}, {updateRecords, updated}} {
+	}{{updateRepos, repos}, {deleteRepos, emptied}, {deleteRecords, deleted}} {
 		if err := execRows(ctx, tx, step.sql, step.rows); err != nil {
 			return err
 		}
 	}
+	if err := putRows(ctx, tx, updated); err != nil {
+		return err
+	}
 	return createRows(ctx, tx, created)
+}
+
+// refusesContent reports whether an index or a generated column may have failed on what a record holds, being too long or of another type.
+func refusesContent(err error) bool {
+	return sqlState(err) == limitExceeded || strings.HasPrefix(sqlState(err), dataException)
+}
+
+// putRows writes records over any that are there. One that the table refuses as jsonb is kept only as text.
+func putRows(ctx context.Context, tx pgx.Tx, rows [][]any) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	refusal, err := attempt(ctx, tx, refusesContent, func() error { return execRows(ctx, tx, updateRecords, rows) })
+	if !refusal || err != nil {
+		return err
+	} else if half := len(rows) / 2; half > 0 {
+		if err := putRows(ctx, tx, rows[:half]); err != nil {
+			return err
+		}
+		return putRows(ctx, tx, rows[half:])
+	}
+	record, exact := &rows[0][slices.Index(recordColumns, "record")], &rows[0][slices.Index(recordColumns, "exact_json")]
+	if *exact == nil {
+		*exact = string((*record).([]byte))
+	}
+	*record = nil
+	return execRows(ctx, tx, updateRecords, rows)
+}
+
+// attempt undoes a write that fails in an expected way, and leaves the transaction usable.
+func attempt(ctx context.Context, tx pgx.Tx, expected func(error) bool, write func() error) (undone bool, err error) {
+	if _, err := tx.Exec(ctx, `SAVEPOINT atmirror_write`); err != nil {
+		return false, err
+	} else if err = write(); err == nil {
+		_, err = tx.Exec(ctx, `RELEASE atmirror_write`)
+		return false, err
+	} else if !expected(err) {
+		return false, err
+	}
+	_, err = tx.Exec(ctx, `ROLLBACK TO atmirror_write; RELEASE atmirror_write`)
+	return true, err
 }
 
 // EmptyRecords is the [Sink.Reset] for the tables of [WriteRecords].
@@ -128,30 +173,24 @@ func EmptyRecords(ctx context.Context, tx pgx.Tx) error {
 	return err
 }
 
-// createRows loads records by COPY, unless one of them turns out to be there.
+// createRows loads records by COPY, unless one of them turns out to be there, or is refused.
 func createRows(ctx context.Context, tx pgx.Tx, created []sink.Write) error {
 	if len(created) == 0 {
 		return nil
 	}
-	if _, err := tx.Exec(ctx, `SAVEPOINT atmirror_copy`); err != nil {
+	undone, err := attempt(ctx, tx, func(err error) bool { return sqlState(err) == uniqueViolation || refusesContent(err) }, func() error {
+		// The rows are made while the database takes the earlier ones.
+		_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, recordColumns, pgx.CopyFromSlice(len(created), func(i int) ([]any, error) { return recordRow(created[i]), nil }))
 		return err
-	}
-	// The rows are made while the database takes the earlier ones.
-	_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, recordColumns, pgx.CopyFromSlice(len(created), func(i int) ([]any, error) { return recordRow(created[i]), nil }))
-	if err == nil {
-		_, err = tx.Exec(ctx, `RELEASE atmirror_copy`)
-	}
-	if sqlState(err) != uniqueViolation {
-		return err
-	}
-	if _, err := tx.Exec(ctx, `ROLLBACK TO atmirror_copy; RELEASE atmirror_copy`); err != nil {
+	})
+	if !undone || err != nil {
 		return err
 	}
 	rows := make([][]any, len(created))
 	for i, w := range created {
 		rows[i] = recordRow(w)
 	}
-	return execRows(ctx, tx, updateRecords, rows)
+	return putRows(ctx, tx, rows)
 }
 
 func recordRow(w sink.Write) []any {

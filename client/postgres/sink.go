@@ -96,6 +96,8 @@ const (
 	uniqueViolation   = "23505"
 	invalidSchemaName = "3F000"
 	undefinedColumn   = "42703"
+	limitExceeded     = "54000"
+	dataException     = "22" // a class of codes
 )
 
 // sqlState returns the code of an error that the server sent, and is empty for any other.

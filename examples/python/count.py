@@ -13,6 +13,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from collections.abc import Iterable
 from contextlib import closing
 
 import websocket
@@ -31,17 +32,18 @@ LOAD = """
 SAVE = """
     BEGIN;
     CREATE TEMP TABLE batch AS
-        FROM read_json('/dev/stdin', columns = {since: 'TEXT', until: 'TEXT', added: 'MAP(TEXT, BIGINT)'});
-    UPDATE place SET cursor = if(cursor = since, until, error('another process has saved since')) FROM batch;
-    INSERT INTO counts SELECT unnest(map_keys(added)), unnest(map_values(added)) FROM batch
+        FROM read_json('/dev/stdin', columns = {since: 'TEXT', until: 'TEXT', collection: 'TEXT', n: 'BIGINT'});
+    UPDATE place SET cursor = if(cursor = since, until, error('another process has saved since'))
+        FROM batch WHERE until IS NOT NULL;
+    INSERT INTO counts SELECT collection, n FROM batch WHERE until IS NULL
         ON CONFLICT DO UPDATE SET n = n + excluded.n;
     COMMIT;
 """
 
 
-def duckdb(file: str, sql: str, data: object = None) -> str:
+def duckdb(file: str, sql: str, rows: Iterable[object] = ()) -> str:
     command = ["duckdb", "-bail", "-list", "-noheader", file, sql]
-    return subprocess.check_output(command, input=json.dumps(data), text=True).strip()
+    return subprocess.check_output(command, input="\n".join(map(json.dumps, rows)), text=True).strip()
 
 
 def follow(node: str, file: str, once: bool) -> None:
@@ -63,7 +65,8 @@ def follow(node: str, file: str, once: bool) -> None:
             done = once and "caught_up" in message
             # A message that ends inside a large change has no cursor.
             if "cursor" in message and (done or time.monotonic() > saved_at + SAVE_EVERY):
-                duckdb(file, SAVE, {"since": saved, "until": message["cursor"], "added": added})
+                counts = [{"collection": collection, "n": n} for collection, n in added.items()]
+                duckdb(file, SAVE, [{"since": saved, "until": message["cursor"]}, *counts])
                 saved, saved_at = message["cursor"], time.monotonic()
                 added.clear()
                 feed.send(json.dumps({"ack": saved}))

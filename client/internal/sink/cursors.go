@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/larkfeed/atmirror/client"
 )
 
 // Redivide returns the cursors for a new number of workers. Each starts from all
@@ -12,7 +15,17 @@ import (
 func (f *Follower) Redivide(earlier []string) []string {
 	pieces := strings.Split(strings.Join(earlier, ","), ",")
 	slices.Sort(pieces)
-	return slices.Repeat([]string{strings.Join(slices.Compact(pieces), ",")}, f.Workers)
+	pieces = slices.Compact(pieces)
+	cursors := make([]string, f.Workers)
+	for worker := range cursors {
+		// The piece that empties a shard overrides any place, so no other worker may keep it and hand it on.
+		cursors[worker] = strings.Join(slices.DeleteFunc(slices.Clone(pieces), func(piece string) bool {
+			number, empties := strings.CutPrefix(piece, client.EmptyCursor+".")
+			shard, err := strconv.Atoi(number)
+			return empties && err == nil && shard%f.Workers != worker
+		}), ",")
+	}
+	return cursors
 }
 
 // CheckNew is for a database without a cursor. It must get the feed from its

@@ -13,3 +13,8 @@ func TestTheRefusalOfAWorkerWithoutACursorEmptiesNothing(t *testing.T) {
 	require.Nil(t, f.PlanRewind(refusal, []string{"saved", ""}, true, true))
 	require.True(t, f.PlanRewind(refusal, []string{"saved", "saved"}, true, true).All)
 }
+
+func TestOnlyItsOwnWorkerEmptiesAShard(t *testing.T) {
+	emptied := client.Lost{Shards: []int{4}}.Cursor("a")
+	require.Equal(t, []string{"a", emptied, "a"}, (&Follower{Workers: 3}).Redivide([]string{emptied}))
+}
