@@ -21,6 +21,7 @@ func (n *Node) wireErasures() {
 		Cluster: n.cluster, Views: n.views, DB: n.db, Eraser: &n.eraser, Merger: n.merger, Logger: n.cfg.Logger,
 		Every: n.cfg.EraseEvery, Patience: cmp.Or(n.cfg.DeadAfter, cluster.DefaultDeadAfter), Yield: n.yield,
 	})
+	n.erasures.Await(n.RankingsHeed(n.erasures.Counts))
 }
 
 // Erasures reports how far they have come.

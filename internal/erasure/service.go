@@ -81,6 +81,11 @@ func New(cfg Config) *Service {
 	return s
 }
 
+// Counts returns the number of each shard's last erasure.
+func (s *Service) Counts(ctx context.Context) ([]uint32, error) {
+	return s.counts.CallAll(ctx, struct{}{})
+}
+
 // Cache names what may still hand out something of a shard's erasures up to a number, or returns "".
 type Cache func(shard int, count uint32) (waitingFor string)
 

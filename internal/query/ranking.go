@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -137,30 +138,53 @@ func (r *ranker) trim() {
 	}
 }
 
+// workMeter adds up a ranking's work. No piece of it takes as long as mostPiece, so one that seems to was held up, as by a pause of the node.
+type workMeter struct{ total, longest time.Duration }
+
+const mostPiece = 200 * time.Millisecond
+
+func (m *workMeter) add(piece time.Duration) {
+	if piece > mostPiece {
+		piece = m.longest
+	}
+	m.total, m.longest = m.total+piece, max(m.longest, piece)
+}
+
 // rank makes a ranking afresh, and says how much work that was.
-func (r *Reader) rank(ctx context.Context, ref AppRef, ranking Ranking) (top Top, work time.Duration, err error) {
-	all, began := r.q.rankings, time.Now()
-	top.AsOf = r.q.cfg.Date()
-	var waited time.Duration
-	// step makes one read, which says how long it worked. A refusal or a failover must not cost the minutes of work before it.
+func (r *Reader) rank(ctx context.Context, ref AppRef, ranking Ranking) (top Top, _ time.Duration, err error) {
+	ctx, release := context.WithCancel(ctx)
+	defer release()
+	all, stepped := r.q.rankings, time.Now()
+	var work workMeter
+	// step makes one read, which says how long it worked. A refusal must not cost the minutes of work before it.
 	step := func(read func(context.Context) (time.Duration, error)) error {
+		work.add(time.Since(stepped))
 		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 		defer cancel()
-		for asked := time.Now(); ; {
+		for {
 			all.turn.Lock()
 			worked, err := read(ctx)
 			all.turn.Unlock()
-			if err == nil || errors.Is(err, ErrLoading) || !syncx.Sleep(ctx, stepRetry) {
-				waited += time.Since(asked) - worked
+			if err == nil || errors.Is(err, ErrLoading) || errors.Is(err, errViewGone) || !syncx.Sleep(ctx, stepRetry) {
+				work.add(worked)
+				stepped = time.Now()
 				return err
 			}
 		}
 	}
-	ranker := ranker{Ranking: ranking, shards: r.q.cluster.Shards()}
+	top.AsOf = r.q.cfg.Date()
+	late := time.AfterFunc(stepTimeout, release)
+	views, err := mapErr(slices.Collect(r.q.allShards), func(s int) (rankingView, error) { return all.held.open(ctx, s) })
+	if stepped = time.Now(); !late.Stop() {
+		return top, 0, fmt.Errorf("%w: a shard does not answer", ErrNotRanked)
+	} else if err != nil {
+		return top, 0, err
+	}
+	ranker := ranker{Ranking: ranking, shards: len(views)}
 	ranker.read = func(s int, rg layers.ShareRange) (page sharePage, err error) {
 		rg.Now = top.AsOf.Unix()
 		err = step(func(ctx context.Context) (_ time.Duration, err error) {
-			page, err = all.shares.Call(ctx, s, appRequest[layers.ShareRange]{ref, rg})
+			page, err = readView(ctx, views[s], all.held.shares, all.shares, appRequest[layers.ShareRange]{ref, rg})
 			return page.Took, err
 		})
 		return page, err
@@ -169,7 +193,7 @@ func (r *Reader) rank(ctx context.Context, ref AppRef, ranking Ranking) (top Top
 		sums = make([]int64, len(keys))
 		for s := 0; s < ranker.shards && err == nil; s++ {
 			err = step(func(ctx context.Context) (time.Duration, error) {
-				part, err := all.sums.Call(ctx, s, appRequest[sumsRequest]{ref, sumsRequest{keys, ranking.Expiring, top.AsOf.Unix()}})
+				part, err := readView(ctx, views[s], all.held.sums, all.sums, appRequest[sumsRequest]{ref, sumsRequest{keys, ranking.Expiring, top.AsOf.Unix()}})
 				part.addTo(sums)
 				return part.Took, err
 			})
@@ -177,5 +201,6 @@ func (r *Reader) rank(ctx context.Context, ref AppRef, ranking Ranking) (top Top
 		return sums, err
 	}
 	top.Counters, err = ranker.run()
-	return top, time.Since(began) - waited, err
+	work.add(time.Since(stepped))
+	return top, work.total, err
 }

@@ -53,8 +53,11 @@ type Top struct {
 type rankings struct {
 	shares sizedMethod[appRequest[layers.ShareRange], sharePage]
 	sums   sizedMethod[appRequest[sumsRequest], shareSums]
-	turn   syncx.LongMutex // held for each read, so that all rankings together use one core at most
-	afresh bool            // see RankAfresh
+	held   *heldViews
+	// erasures counts each shard's.
+	erasures func(context.Context) ([]uint32, error)
+	turn     syncx.LongMutex // held for each read, so that all rankings together use one core at most
+	afresh   bool            // see RankAfresh
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -75,22 +78,26 @@ type keptRanking struct {
 	rankingKey
 	stop  context.CancelFunc
 	first context.Context // ends with the first attempt, or after firstWait
+	due   syncx.Signal    // ends its rest
 
 	// Guarded by the rankings' lock.
 	asked, overdue time.Time
 	top            Top
 	err            error // of the last attempt
+	// These are the counts of erasures that top has, and that the attempt in hand will have.
+	erased, erasing []uint32
 }
 
 func (q *Service) registerRankings() *rankings {
 	all := newRankings()
 	all.shares = onApp(q, "app.shares", func(r layers.ShareRange) int { return r.Bytes }, readShares)
 	all.sums = onApp(q, "app.sharesums", usualSumsBytes, readShareSums)
+	all.held = q.registerHeldViews()
 	return all
 }
 
 func newRankings() *rankings {
-	all := &rankings{kept: map[rankingKey]*keptRanking{}}
+	all := &rankings{kept: map[rankingKey]*keptRanking{}, erasures: func(context.Context) ([]uint32, error) { return nil, nil }}
 	all.ctx, all.stop = context.WithCancel(context.Background())
 	return all
 }
@@ -100,6 +107,27 @@ func (q *Service) KeepRankings(ctx context.Context) {
 	<-ctx.Done()
 	q.rankings.stop()
 	q.rankings.keepers.Close()
+}
+
+// RankingsHeed tells rankings how to count each shard's erasures, and returns their erasure.Cache. Call it before any read.
+func (q *Service) RankingsHeed(erasures func(context.Context) ([]uint32, error)) func(shard int, count uint32) string {
+	q.rankings.erasures = erasures
+	return q.rankings.holdErased
+}
+
+// holdErased has the rankings from before an erasure made again at once.
+func (all *rankings) holdErased(shard int, count uint32) (waitingFor string) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	lacks := func(counts []uint32) bool { return counts != nil && counts[shard] < count }
+	for _, kept := range all.kept {
+		if lacks(kept.erased) && !time.Now().After(kept.overdue) || lacks(kept.erasing) {
+			if waitingFor = "its rankings to be made again"; kept.erasing == nil {
+				kept.due.Raise()
+			}
+		}
+	}
+	return waitingFor
 }
 
 // RankAfresh has each call of Top make its ranking anew, so that a test need not wait. Call it before any read.
@@ -194,11 +222,17 @@ func (all *rankings) ask(key rankingKey, rank rankFunc) (*keptRanking, error) {
 	}
 	ctx, stop := context.WithCancel(all.ctx)
 	first, tried := context.WithTimeout(ctx, firstWait)
-	kept := &keptRanking{rankingKey: key, stop: stop, first: first, asked: time.Now()}
+	kept := &keptRanking{rankingKey: key, stop: stop, first: first, due: syncx.NewSignal(), asked: time.Now()}
 	all.kept[key] = kept
 	all.keepers.Go(func() {
-		for rest := time.Duration(0); syncx.Sleep(ctx, rest); tried() {
-			rest = all.renew(ctx, kept, rank)
+		for ctx.Err() == nil {
+			rest := all.renew(ctx, kept, rank)
+			tried()
+			select {
+			case <-time.After(rest):
+			case <-kept.due:
+			case <-ctx.Done():
+			}
 		}
 	})
 	return kept, nil
@@ -213,16 +247,35 @@ func (all *rankings) forgetLocked(kept *keptRanking) {
 // renew makes a ranking once, and returns the wait until the next time.
 func (all *rankings) renew(ctx context.Context, kept *keptRanking, rank rankFunc) (rest time.Duration) {
 	began := time.Now()
-	top, work, err := rank(ctx)
+	var top Top
+	var work time.Duration
+	err := all.noteErasures(ctx, kept)
+	if err == nil {
+		top, work, err = rank(ctx)
+	}
 
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	rest = max(leastRest, work*restFactor*time.Duration(len(all.kept)))
 	if kept.err = err; err == nil {
 		kept.top, kept.overdue = top, time.Now().Add(2*(rest+time.Since(began))+rankingGrace)
+		kept.erased = kept.erasing
 	}
+	kept.erasing = nil
 	if time.Since(kept.asked) > rankedFor || errors.Is(err, errSuperseded) {
 		all.forgetLocked(kept)
 	}
 	return rest
+}
+
+func (all *rankings) noteErasures(ctx context.Context, kept *keptRanking) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	counts, err := all.erasures(ctx)
+	if err == nil {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		kept.erasing = counts
+	}
+	return err
 }

@@ -153,3 +153,31 @@ func TestANodeKeepsFewRankings(t *testing.T) {
 		require.Len(t, all.kept, maxRankings)
 	})
 }
+
+func TestAnErasureWaitsForRankingsAndHastensThem(t *testing.T) {
+	for _, erasedAfter := range []time.Duration{30 * time.Second, 2 * time.Minute} {
+		inRankings(t, func(t *testing.T, all *rankings) {
+			var count atomic.Uint32
+			all.erasures = func(context.Context) ([]uint32, error) { return []uint32{count.Load()}, nil }
+			slow := &fakeRanking{work: time.Minute}
+			_, err := all.top(t.Context(), rankingKey{}, slow.rank)
+			require.ErrorIs(t, err, ErrNotRanked)
+			time.Sleep(erasedAfter)
+			require.Empty(t, all.holdErased(0, 0))
+			erased := time.Now()
+			count.Store(1)
+			require.Eventually(t, func() bool { return all.holdErased(0, 1) == "" }, 2*time.Minute, time.Second)
+			top, err := all.top(t.Context(), rankingKey{}, slow.rank)
+			require.NoError(t, err)
+			require.False(t, top.AsOf.Before(erased))
+		})
+	}
+}
+
+func TestAPauseIsNoWork(t *testing.T) {
+	var work workMeter
+	for _, piece := range []time.Duration{time.Millisecond, 8 * time.Second, time.Millisecond} {
+		work.add(piece)
+	}
+	require.Equal(t, 3*time.Millisecond, work.total)
+}
