@@ -13,8 +13,13 @@ import (
 	"github.com/larkfeed/atmirror"
 )
 
-// Config registers the app. Raise the version when keys.go or links.go change.
-var Config = atmirror.AppConfig{Name: "backlinks", Version: 1, App: app{gathered: 1 << 18}, ActiveOnly: true}
+// Config registers the app. Raise the version when keys.go, links.go or normal.go change.
+var Config = atmirror.AppConfig{Name: "backlinks", Version: 2, App: app{usualGathered}, ActiveOnly: true, Previous: &version1}
+
+// A mirror that has version1 answers from it while it builds the present one.
+var version1 = atmirror.AppConfig{Name: "backlinks", Version: 1, App: firstApp{}, ActiveOnly: true}
+
+const usualGathered = 1 << 18
 
 // Enable adds the app and its routes to a node's configuration, unless that has the app already.
 func Enable(cfg *atmirror.Config) {
@@ -35,7 +40,20 @@ type app struct {
 }
 
 func (a app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.Batch) error {
+	a.apply(change, batch, spelling{})
+	return nil
+}
+
+type firstApp struct{}
+
+func (firstApp) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.Batch) error {
+	app{usualGathered}.apply(change, batch, spelling{onlyLowered: true})
+	return nil
+}
+
+func (a app) apply(change *atmirror.Change, batch *atmirror.Batch, s spelling) {
 	w := writer{batch: batch, did: change.DID, isFirst: change.Since == 0, isLast: change.Kind == atmirror.Withdraw || change.Kind == atmirror.Purge}
+	w.spelling = s
 	for op := range change.Ops {
 		if op.Action != atmirror.Create {
 			w.gather(op, op.Old, -1)
@@ -51,7 +69,6 @@ func (a app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.B
 		}
 	}
 	w.flush()
-	return nil
 }
 
 // writer holds one change's work.

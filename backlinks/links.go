@@ -24,18 +24,17 @@ type list [11]byte
 
 func (l list) compare(other list) int { return bytes.Compare(l[:], other[:]) }
 
-// listOf uses buf for the text that it hashes. It disregards the case of a scheme, and of a web address's host.
-func listOf(buf *[]byte, subject, source []byte) list {
-	text := append((*buf)[:0], subject...)
-	scheme, rest, _ := bytes.Cut(text, []byte(":"))
-	toLower(scheme)
-	if host, ok := bytes.CutPrefix(rest, []byte("//")); ok && (string(scheme) == "https" || string(scheme) == "http") {
-		if end := bytes.IndexAny(host, "/?#"); end >= 0 {
-			host = host[:end]
-		}
-		toLower(host[bytes.LastIndexByte(host, '@')+1:])
+// spelling is how a version of the app spells a link.
+type spelling struct{ onlyLowered bool }
+
+// listOf uses buf for the text that it hashes.
+func (s spelling) listOf(buf *[]byte, subject, source []byte) list {
+	if s.onlyLowered {
+		*buf = appendLowered((*buf)[:0], subject)
+	} else {
+		*buf = appendNormal((*buf)[:0], subject)
 	}
-	*buf = append(append(text, ' '), source...) // No subject has a space.
+	*buf = append(append(*buf, ' '), source...) // No subject has a space.
 	sum := sha256.Sum256(*buf)
 	return list(sum[:])
 }
@@ -69,6 +68,7 @@ func isSearched(source []byte) bool {
 
 // finder keeps its buffers from one record to the next.
 type finder struct {
+	spelling
 	found       []list
 	source, buf []byte
 }
@@ -85,7 +85,7 @@ func (f *finder) listsOf(collection, rkey string, record atmirror.Record) []list
 
 func (f *finder) note(text, source []byte) {
 	if isLink(text) {
-		f.found = append(f.found, listOf(&f.buf, text, source))
+		f.found = append(f.found, f.listOf(&f.buf, text, source))
 	}
 }
 
