@@ -136,7 +136,7 @@ func (w *writer) post(rkey string, record atmirror.Record, delta int64) {
 		w.batch.Add(w.key, delta)
 		w.list(rkey, delta)
 	}
-	if delta > 0 && w.change.Kind == atmirror.Commit { // The log has the latest posts. What a backfill brings is history.
+	if delta > 0 && (w.change.Kind == atmirror.Commit || w.change.Time.Sub(atmirror.Rev(parseTID(rkey)).Time()).Abs() < trendFor) { // The log has the latest posts. Most of what a snapshot brings is history.
 		if w.entry = postItem(w.entry[:0], postTag, postURI(w.change.DID, rkey)); len(w.entry) > 0 {
 			w.batch.Append(w.entry)
 		}

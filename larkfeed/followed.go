@@ -12,7 +12,7 @@ import (
 )
 
 // followedSample is how many of the leading accounts are tried. Some may be hidden, or not in the mirror.
-const followedSample = 50
+const followedSample = 1000
 
 type followedAccount struct {
 	DID       string `json:"did"`
@@ -23,13 +23,15 @@ type followedList struct {
 	Accounts []followedAccount `json:"accounts"`
 	// AsOf is absent while the ranking is being made.
 	AsOf time.Time `json:"asOf,omitzero"`
+	// Partial says that the list is short because none beyond the sample were tried.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // followed lists the accounts with the most followers. The counts trail, but an account is left out as soon as it is hidden.
 func (s service) followed(r *http.Request) (any, error) {
 	ctx := r.Context()
 	top, err := s.ranked(ctx, atmirror.Ranking{Prefix: []byte{followerTag}, Size: followedSample})
-	list := followedList{[]followedAccount{}, top.AsOf}
+	list := followedList{Accounts: []followedAccount{}, AsOf: top.AsOf}
 	for leaders := range slices.Chunk(top.Counters, topCount) {
 		var reads errgroup.Group
 		accounts := make([]followedAccount, len(leaders))
@@ -51,5 +53,6 @@ func (s service) followed(r *http.Request) (any, error) {
 			break
 		}
 	}
+	list.Partial = len(list.Accounts) < topCount && len(top.Counters) == followedSample
 	return list, err
 }

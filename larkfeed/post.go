@@ -1,6 +1,7 @@
 package larkfeed
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/larkfeed/atmirror"
@@ -37,7 +38,7 @@ func (s service) each(ctx context.Context, uris []string, fn func(i int, p *post
 	}
 	i := 0
 	for entry, err := range s.reader.EachRecord(ctx, refs) {
-		if err != nil || !entry.CID.IsZero() && !isLabelled(refs[i].DID, entry) && !fn(i, newPost(refs[i].DID, entry)) {
+		if err = cmp.Or(err, ctx.Err()); err != nil || !entry.CID.IsZero() && !isLabelled(refs[i].DID, entry) && !fn(i, newPost(refs[i].DID, entry)) {
 			return err
 		}
 		i++

@@ -16,6 +16,7 @@ import (
 
 const (
 	maxQueryWords = 16
+	maxQueryBytes = 4 << 10
 	maxResults    = 1000
 	// probePosts is how many of each word's posts are sampled to find the rarest.
 	probePosts = 16
@@ -47,14 +48,22 @@ func (q query) matches(text string) bool {
 	} else if len(q.tags) == 0 {
 		return true
 	}
-	have := hashtags(text)
-	return !slices.ContainsFunc(q.tags, func(tag string) bool { return !slices.Contains(have, tag) })
+	missing := slices.Clone(q.tags)
+	for have := range eachHashtag(text) {
+		if missing = slices.DeleteFunc(missing, func(tag string) bool { return tag == have }); len(missing) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // search walks the index of the rarest word, newest first, and keeps the posts
 // that match. A cursor is that word's number and a place in its index.
 func (s service) search(r *http.Request) (any, error) {
 	text := r.URL.Query().Get("q")
+	if len(text) > maxQueryBytes {
+		return nil, httpjson.BadRequest("q can be %d bytes long", maxQueryBytes)
+	}
 	q := query{words: distinctWords(text), tags: hashtags(text)}
 	if len(q.words) == 0 || len(q.words) > maxQueryWords {
 		return nil, httpjson.BadRequest("q must hold from 1 to %d words", maxQueryWords)
@@ -67,7 +76,7 @@ func (s service) search(r *http.Request) (any, error) {
 		return nil, err
 	}
 	word, after, err := decodeCursor(r.URL.Query().Get("cursor"), 1)
-	if err != nil || word != nil && int(word[0]) >= len(q.indexed) {
+	if err != nil || word != nil && int(word[0]&^inAllSpellings) >= len(q.indexed) {
 		return nil, errBadCursor
 	}
 	if word == nil {
@@ -75,7 +84,9 @@ func (s service) search(r *http.Request) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		word = []byte{byte(rarest)}
+		if word = []byte{byte(rarest)}; len(spellings(q.indexed[rarest])) > 1 {
+			word[0] |= inAllSpellings
+		}
 	}
 	found, err := s.walk(r.Context(), q, int(word[0]), after, limit)
 	if err != nil {
@@ -102,10 +113,14 @@ func (s service) indexedAs(ctx context.Context, text string) ([]string, error) {
 func (s service) walk(ctx context.Context, q query, word int, after []byte, limit int) (results, error) {
 	found := results{Posts: []*post{}}
 	held, read, full := 0, 0, false // the first two are bytes of text
-	others := slices.Delete(slices.Clone(q.indexed), word, word+1)
+	at := word &^ inAllSpellings
+	spelt, others := q.indexed[at:at+1], slices.Delete(slices.Clone(q.indexed), at, at+1)
+	if word != at {
+		spelt, others = spellings(spelt[0]), nil
+	}
 	// Start with what one word needs, and widen if too many posts are discarded.
 	for step, tried := limit, 0; !full && tried < maxCandidates; step, tried = min(4*step, maxResults), tried+step {
-		entries, next, err := s.newest(ctx, q.indexed[word], others, after, step)
+		entries, next, err := s.newest(ctx, spelt, others, after, step)
 		if err != nil {
 			return results{}, err
 		}
@@ -134,14 +149,23 @@ func (s service) walk(ctx context.Context, q query, word int, after []byte, limi
 	return found, nil
 }
 
-// newest returns a page of the posts that are indexed under a word, and under the others too.
-func (s service) newest(ctx context.Context, word string, others []string, after []byte, limit int) (entries []atmirror.IndexEntry, next []byte, err error) {
+// newest returns a page of the posts that are indexed under some spellings of a word, less most of those that lack one of the others.
+func (s service) newest(ctx context.Context, spelt, others []string, after []byte, limit int) (entries []atmirror.IndexEntry, next []byte, err error) {
 	return datedList{
 		scan: func(r atmirror.Range) ([]atmirror.IndexEntry, []byte, error) {
-			r.Prefix = wordPrefix(nil, wordHash(word))
 			for _, other := range others {
-				r.With = append(r.With, wordPrefix(nil, wordHash(other)))
+				if len(spellings(other)) == 1 { // The posts' texts decide about the rest.
+					r.With = append(r.With, wordPrefix(nil, wordHash(other)))
+				}
 			}
+			var lists []atmirror.Key
+			for _, word := range spelt {
+				lists = append(lists, atmirror.Key{Key: wordPrefix(nil, wordHash(word))})
+			}
+			if len(lists) > 1 {
+				return s.reader.ScanMany(ctx, lists, r)
+			}
+			r.Prefix = lists[0].Key
 			return s.reader.ScanPage(ctx, r)
 		},
 		tidOf: func(e atmirror.IndexEntry) uint64 { return binary.BigEndian.Uint64(e.Key[hashBytes:]) },
@@ -157,7 +181,7 @@ func (s service) rarest(ctx context.Context, wanted []string) (int, error) {
 	g, ctx := errgroup.WithContext(ctx)
 	for i, word := range wanted {
 		g.Go(func() error {
-			entries, next, err := s.newest(ctx, word, nil, nil, probePosts)
+			entries, next, err := s.newest(ctx, spellings(word), nil, nil, probePosts)
 			if n := len(entries); n < probePosts && next != nil {
 				scores[i] = []byte{probePosts + 1} // Hidden accounts have used it a lot.
 			} else if n > 0 {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror"
@@ -17,6 +18,8 @@ const (
 	recentBytes = 64 << 10
 	// tagSample is how many of the newest posts are read for their hashtags.
 	tagSample = 500
+	// lawfulBytes is the lexicon's limit for a post's text, which no host has to enforce.
+	lawfulBytes = 3000
 	// topSample is how many of the leading posts are tried. A mirror of some repos lacks most of them.
 	topSample = 1000
 	topCount  = 10
@@ -73,7 +76,7 @@ func (s service) top(r *http.Request) (any, error) {
 	}
 	uses, size := map[string]int{}, 0
 	err = s.eachKept(r.Context(), uris, func(_ int, p *post) bool {
-		for _, tag := range hashtags(p.Text) {
+		for _, tag := range hashtags(lawfulPart(p.Text)) {
 			uses[tag]++
 		}
 		page.Latest = first(append(page.Latest, p), topCount)
@@ -82,6 +85,14 @@ func (s service) top(r *http.Request) (any, error) {
 	})
 	page.Hashtags = topHashtags(uses)
 	return page, err
+}
+
+// lawfulPart returns the whole words within lawfulBytes.
+func lawfulPart(text string) string {
+	if len(text) <= lawfulBytes {
+		return text
+	}
+	return text[:max(strings.LastIndexFunc(text[:lawfulBytes+1], isGap), 0)]
 }
 
 func (s service) trending(ctx context.Context) (found []*post, asOf time.Time, err error) {

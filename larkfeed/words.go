@@ -13,7 +13,7 @@ import (
 	"golang.org/x/text/unicode/rangetable"
 )
 
-var hashtagPattern = regexp.MustCompile(`(?:^|[\s\p{Z}])#((?:[\p{Nd}_]\pM*)*\pL[\pL\pM\p{Nd}_]*)`)
+var hashtagPattern = regexp.MustCompile(`^#((?:[\p{Nd}_]\pM*)*\pL[\pL\pM\p{Nd}_]*)`)
 
 // unspaced has the scripts in which a space need not end a word. Korean has spaces, but joins its particles to the word.
 var unspaced = rangetable.Merge(
@@ -138,7 +138,7 @@ func hasAll(text string, wanted []string) bool {
 // finds reports whether a query's word matches one of a post. An unspaced one may be any part that cuts no letter from its marks.
 func finds(wanted, word string) bool {
 	if !isUnspaced(firstRune(wanted)) {
-		return wanted == word
+		return wanted == word || oneSigma(wanted) == oneSigma(word)
 	}
 	for {
 		at := strings.Index(word, wanted)
@@ -149,11 +149,21 @@ func finds(wanted, word string) bool {
 	}
 }
 
-// hashtags returns text's distinct hashtags, folded and without the sign.
-func hashtags(text string) (tags []string) {
-	for _, match := range hashtagPattern.FindAllStringSubmatch(fold(text), -1) {
-		tags = append(tags, match[1])
+func isGap(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Z, r) }
+
+// eachHashtag yields text's hashtags, folded and without the sign.
+func eachHashtag(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for field := range strings.FieldsFuncSeq(text, isGap) {
+			if field[0] != '#' {
+				continue
+			}
+			if tag := hashtagPattern.FindString(fold(field)); tag != "" && !yield(finalSigma(tag[1:])) {
+				return
+			}
+		}
 	}
-	slices.Sort(tags)
-	return slices.Compact(tags)
 }
+
+// hashtags returns the distinct ones. Its caller bounds the text.
+func hashtags(text string) []string { return distinct(eachHashtag(text)) }
