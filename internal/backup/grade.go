@@ -104,3 +104,9 @@ func storedHeader(ctx context.Context, a *archive.Archive, shard int, chain arch
 	}
 	return headerAmong(wholeRows(dumps), shard)
 }
+
+// Supersedes reports whether it may replace a copy of a shard that ends at some entry. What a salvage could not read, that copy may have.
+func (s *Stored) Supersedes(shard int, last uint64) bool {
+	info, err := infoOf(s.Manifest)
+	return err == nil && info.Loss.grade(shard, 0) == grade{} && s.Manifest.Shards[shard].Last().Applied > last
+}

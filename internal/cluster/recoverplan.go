@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // stepDownWait is how long a plan waits for a leader to notice that its majority is gone.
@@ -124,7 +125,9 @@ func (c *Cluster) findCopies(ctx context.Context, p *picture) ([]copies, error) 
 
 // IsCurrent reports whether a shard's best copy lacks at most the last seconds before its majority was lost.
 func (plan *RecoveryPlan) IsCurrent(shard int) bool {
-	return plan.copies[shard][plan.copies[shard].best()].Trusted
+	holder := plan.copies[shard].best()
+	// An older program says Trusted even if it has been out of touch.
+	return plan.copies[shard][holder].Trusted && plan.picture.reports[holder].Program.Newest >= version.Sixth
 }
 
 // Spares returns the other nodes with a whole copy of a fork's shard, which the fork would cost. Those in equal have all of its writes.

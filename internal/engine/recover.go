@@ -12,7 +12,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Recovery is the operator's order to give up some nodes, and to have their shards go on without them.
@@ -85,11 +84,14 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 		switch {
 		case f.HasCopy:
 			report.FromCopy = append(report.FromCopy, f.Shard)
-			if !plan.IsCurrent(f.Shard) && n.cluster.ActiveVersion() >= version.Sixth {
+			if !plan.IsCurrent(f.Shard) { // An older node only drops this from the answer.
 				report.MayBeOld = append(report.MayBeOld, f.Shard)
 			}
 		case from != nil:
-			report.FromBackup, report.BackedUp = append(report.FromBackup, f.Shard), from.Manifest.Began
+			report.FromBackup = append(report.FromBackup, f.Shard)
+			if began := from.Manifest.Shards[f.Shard].Last().Began; report.BackedUp.IsZero() || began.Before(report.BackedUp) {
+				report.BackedUp = began // A salvage takes some shards from older backups.
+			}
 		default:
 			report.FromHosts = append(report.FromHosts, f.Shard)
 		}
@@ -113,7 +115,7 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 	return report, nil
 }
 
-// backupFor returns nil if none is needed. It marks the forks whose copies are older than the backup as having none.
+// backupFor returns nil if none is needed. It marks the forks whose copies the backup supersedes as having none.
 func (n *Node) backupFor(ctx context.Context, order Recovery, forks []cluster.Fork) (*backup.Stored, error) {
 	address, needed := cmp.Or(order.Backup, n.cfg.Backups.To), slices.ContainsFunc(forks, func(f cluster.Fork) bool { return !f.HasCopy })
 	if order.NoBackup || len(forks) == 0 || address == "" && !needed {
@@ -131,7 +133,7 @@ func (n *Node) backupFor(ctx context.Context, order Recovery, forks []cluster.Fo
 		return nil, fmt.Errorf("the backup cannot be used, so name another with --backup, or add --no-backup: %w", err)
 	}
 	for i, f := range forks {
-		forks[i].HasCopy = f.HasCopy && f.Last >= from.Manifest.Shards[f.Shard].Last().Applied
+		forks[i].HasCopy = f.HasCopy && !from.Supersedes(f.Shard, f.Last)
 	}
 	return from, nil
 }

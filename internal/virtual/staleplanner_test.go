@@ -10,13 +10,19 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/backup"
+	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
-var oldCopyStories = []func(*archived){plannedByAStaleNode, plannedOutOfReach, oldVotersAreUp, onlyAnOldCopy, damagedLatestCopy, calledByAClusterThatEnds}
+var oldCopyStories = []func(*archived){
+	plannedByAStaleNode, plannedOutOfReach, oldVotersAreUp, onlyAnOldCopy, damagedLatestCopy, calledByAClusterThatEnds,
+	survivorOfTheLastRelease, laterSalvageWithAHole,
+}
 
 func TestRecoveryWithAnOldCopy(t *testing.T) { playSeeds(t, "TestOldCopyChild", len(oldCopyStories)) }
 
@@ -135,6 +141,15 @@ func onlyAnOldCopy(a *archived) {
 	a.within(10*time.Minute, "the refill", func() bool { return a.nodes[0].PartialShards() == nil })
 }
 
+// spoilState damages the first shard of a machine that is off.
+func (a *archived) spoilState(machine int, did string) {
+	db, err := pebbledb.Open(pebbledb.Options{Dir: "/data/data", FS: a.configs[machine].FS, Cache: pebbledb.NewCache(a.cfg.CacheBytes), Logger: a.cfg.Logger})
+	require.NoError(a.t, err)
+	require.NoError(a.t, db.Set([]byte("\x00\x00s"+did), bytes.Repeat([]byte{0xff}, 30), pebble.NoSync))
+	require.NoError(a.t, db.Flush())
+	require.NoError(a.t, db.Close())
+}
+
 // damagedLatestCopy leaves two copies of five. The later has a state that cannot be read.
 func damagedLatestCopy(a *archived) {
 	a.size, a.cfg.Shards, a.cfg.Replicas = 5, 1, 5
@@ -144,13 +159,9 @@ func damagedLatestCopy(a *archived) {
 	a.commit(0, time.Minute)
 	order := a.lose(a.nodes[1:]...)
 	a.kill(a.nodes[0])
-	db, err := pebbledb.Open(pebbledb.Options{Dir: "/data/data", FS: a.configs[1].FS, Cache: pebbledb.NewCache(a.cfg.CacheBytes), Logger: a.cfg.Logger})
-	require.NoError(a.t, err)
-	require.NoError(a.t, db.Set([]byte("\x00\x00sdid:plc:other"), bytes.Repeat([]byte{0xff}, 30), pebble.NoSync))
-	require.NoError(a.t, db.Flush())
-	require.NoError(a.t, db.Close())
+	a.spoilState(1, "did:plc:other")
 	sound, damaged := a.boot(0), a.boot(1)
-	_, err = sound.Recover(a.ctx, order)
+	_, err := sound.Recover(a.ctx, order)
 	require.ErrorContains(a.t, err, "would replace a sound older one")
 	order.Lost = append(order.Lost, a.lose(damaged).Lost...)
 	a.recoverWhole(order)
@@ -177,4 +188,34 @@ func calledByAClusterThatEnds(a *archived) {
 	n := <-founded
 	require.NotNil(a.t, n)
 	a.sockets[n] = process
+}
+
+// survivorOfTheLastRelease cannot say whether it has been in touch.
+func survivorOfTheLastRelease(a *archived) {
+	a.cfg.Versions = version.Range{Oldest: version.First, Newest: version.PacksInColumns}
+	a.foundAndLoad()
+	report, err := a.nodes[0].Recover(a.ctx, a.lose(a.nodes[1:]...))
+	require.NoError(a.t, err)
+	require.Len(a.t, report.MayBeOld, a.cfg.Shards)
+}
+
+// laterSalvageWithAHole has the newest backup be a salvage that lacks a repo and the apps' rows, which a copy has.
+func laterSalvageWithAHole(a *archived) {
+	a.cfg.Shards = 1
+	a.foundAndLoad()
+	time.Sleep(5 * time.Second)
+	a.kill(a.nodes[0])
+	a.commit(0, time.Minute)
+	require.NoError(a.t, a.nodes[0].Close())
+	order := a.lose(a.nodes...)
+	a.spoilState(1, a.did(0)[0])
+	var salvage bytes.Buffer
+	require.NoError(a.t, a.boot(1).Backups().Salvage(a.ctx, &salvage))
+	_, _, loss, err := backup.StoreSalvage(a.ctx, &archive.Archive{Bucket: a.bucket, Address: folder}, &salvage)
+	require.True(a.t, err == nil && loss.Holes == 1, "%+v %v", loss, err)
+	a.killAll()
+	order.Backup, order.NoBackup = folder, false
+	report, err := a.boot(0).Recover(a.ctx, order)
+	require.NoError(a.t, err)
+	require.Equal(a.t, []int{0}, report.FromCopy)
 }

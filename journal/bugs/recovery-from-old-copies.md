@@ -9,6 +9,8 @@
 | A backup with a flipped bit cost a shard its last copy. | The copy was dropped before the backup was read. | The dump is saved and checked first, and refused if it is older. | `replica`: `ACopyOutlastsADumpThatCannotReplaceIt`, `AForkThatHasDeletedTheCopyIsFinishedAfterAPowerCut` |
 | The command was refused for good: "most of its voters are up". | An old copy named voters that had given the shard away. | A voter counts only if the layout places the shard there, or its replica is current. | `RecoveryWithAnOldCopy`, seed 2 |
 | A copy from before the first load counted as whole. | Any replica with an entry did. | One that is not surely current is refilled. | `RecoveryWithAnOldCopy`, seed 3 |
+| Before the raise, the command did not say so (ops-2, from an independent, model-run test of the upgrade). | Our own fix kept the new field of the answer behind version 6. It also believed an older program that called its copy current. | It always tells, and refills such a program's copies. | `survivorOfTheLastRelease` |
+| By reading: a sound copy was replaced by a later salvage that lacked repos and the apps' rows. | Only their Raft indexes were compared. | Only a whole backup replaces a copy. | `laterSalvageWithAHole` |
 
 By reading only: a recovery that was interrupted before it forked the membership let the old group revive with a layout that lacked the removals. Every survivor now saves the new layout first, and a controller takes it over.
 
