@@ -25,8 +25,9 @@ That is the scope, the apps and the consumers.
 | Rewrite the dump as it loads | A shard that goes on from an old copy has no dump. |
 | **The closed shard's leader asks the shards that did not go back, before it starts** (kept) | It is repeated by every leader until the shard opens, so an interruption does no harm. |
 
-It drops only what no such shard has. If every shard went back, nobody knows better, as in a restore: the backup's state holds, and `apps drop` works while the shards are closed.
-Before version 6 only open shards can be asked.
+It drops only what no such shard has. If every shard went back, those from a backup ask those from a copy. If none has a copy, nobody knows better, as in a restore: the backup's state holds, and `apps drop` works while the shards are closed.
+A closed shard can be asked once all nodes have this program.
+We first asked only shards that were surely current, and before the raise only open ones. An independent, model-run test showed that one restarted survivor then leaves nobody to ask.
 
 ## The count of erasures
 

@@ -47,7 +47,7 @@ func (g grade) compare(other grade) int {
 // mayBeat reports whether [fullest] could prefer it to another.
 func (g grade) mayBeat(other grade) bool { return g.compare(other) < 0 || g.lacksLessThan(other) }
 
-// fullest returns the latest copy, unless that is damaged and an earlier one has more. It reads headers only then.
+// fullest returns the latest copy, unless that is damaged and no repo has changed since a sounder one. It reads headers only then.
 func fullest[T any](copies []T, gradeOf func(T) grade, headerOf func(T) (store.Header, error)) (T, error) {
 	copies = slices.SortedStableFunc(slices.Values(copies), func(a, b T) int { return gradeOf(a).compare(gradeOf(b)) })
 	best := copies[0]
@@ -60,22 +60,21 @@ func fullest[T any](copies []T, gradeOf func(T) grade, headerOf func(T) (store.H
 		if err = errors.Join(err, nowErr); err != nil {
 			return best, err
 		}
-		// While the later one has the apps' rows, it has what no host can give again.
-		if sameRepos(&then, &now) || gradeOf(best).losesApps && gradeOf(earlier).repos(&then) >= gradeOf(best).repos(&now) {
+		if sameRepos(&then, &now) {
 			best = earlier
 		}
 	}
 	return best, nil
 }
 
-// sameRepos reports whether no repo has changed between two copies.
-func sameRepos(a, b *store.Header) bool {
-	return a.Changes.Era == b.Changes.Era && a.Changes.Bytes == b.Changes.Bytes && a.LastRepo == b.LastRepo
-}
-
-// repos counts those that a copy has whole, or knows to be inactive.
-func (g grade) repos(h *store.Header) int64 {
-	return h.Repos[store.InSync] + h.Repos[store.Behind] + h.Repos[store.Parked] + h.Repos[store.Inactive] - int64(g.forgotten+g.damagedRepos)
+// sameRepos reports whether no repo has changed or been added between two copies, and no setting.
+func sameRepos(then, now *store.Header) bool {
+	var added int64
+	for tally := range now.Repos {
+		added += now.Repos[tally] - then.Repos[tally]
+	}
+	return added <= 0 && then.Changes.Era == now.Changes.Era && then.Changes.Bytes == now.Changes.Bytes &&
+		then.Erasures == now.Erasures && then.Scope == now.Scope && then.FilterChange.Order == now.FilterChange.Order
 }
 
 var errFound = errors.New("found")

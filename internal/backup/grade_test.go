@@ -21,8 +21,9 @@ func TestTheFullestCopyOfAShardIsChosen(t *testing.T) {
 		wins  bool
 	}{
 		"whole, with fewer repos":            {held{grade{}, 90, 9}, true},
-		"with holes":                         {held{grade{harm: holes}, 99, 9}, false},
-		"with holes, and yet more repos":     {held{grade{harm: holes}, 101, 9}, true},
+		"with holes":                         {held{grade{harm: holes}, 99, 5}, false},
+		"with holes, and changes":            {held{grade{harm: holes}, 99, 9}, true},
+		"with holes, and yet more repos":     {held{grade{harm: holes}, 101, 5}, true},
 		"a damaged repo, and the apps' rows": {held{grade{harm: harm{damagedRepos: 1}}, 100, 9}, true},
 		"a damaged repo, and no change":      {held{grade{harm: harm{damagedRepos: 1}}, 100, 5}, false},
 		"no labels, and no change":           {held{grade{harm: harm{losesLabels: true}}, 100, 5}, false},

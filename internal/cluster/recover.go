@@ -17,6 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A recovery gives up nodes that are lost for good, and forks each group that has no majority without them. See journal/forked-histories.md.
@@ -33,6 +34,8 @@ type Recovered struct {
 	// A Closed shard takes orders, and answers no read. A Refilling one lacks much that the hosts have.
 	Closed    bool `json:"closed,omitempty"`
 	Refilling bool `json:"refilling,omitempty"`
+	// Witness is set while a shard that goes on from a copy is closed, if all programs can ask it what the mirror has. An older one ignores it.
+	Witness bool `json:"witness,omitempty"`
 	// Lacks says what the refill could not get back, until the operator accepts that.
 	Lacks string `json:"lacks,omitempty"`
 }
@@ -42,6 +45,27 @@ func (r Recovered) Partial() bool { return r.Refilling || r.Lacks != "" }
 
 // Outdated reports whether the shard's rows may still have what the mirror has since changed, such as its scope.
 func (r Recovered) Outdated() bool { return r.Closed && r.Refilling }
+
+// WitnessesFor returns the shards that know better than an outdated one: those that have not gone back,
+// or else, for one that has no copy, those that have.
+func (c *Cluster) WitnessesFor(shard int) []int {
+	v := c.view.Load()
+	if !v.Recovered[shard].Outdated() {
+		return nil
+	}
+	var current, copies []int
+	for s := range v.Shards {
+		if r := v.Recovered[s]; !r.Refilling && (!r.Closed || r.Witness) {
+			current = append(current, s)
+		} else if r.Witness {
+			copies = append(copies, s)
+		}
+	}
+	if current == nil && !v.Recovered[shard].Witness {
+		return copies
+	}
+	return current
+}
 
 // Recovered is zero for a shard that has had no recovery. It is cheap.
 func (c *Cluster) Recovered(shard int) Recovered { return c.view.Load().Recovered[shard] }
@@ -61,6 +85,8 @@ type recovery struct {
 	Date  int64
 	Lost  []NodeID
 	Forks []Fork
+	// Witnesses are shards. See [Recovered].
+	Witnesses []int `cbor:",omitempty"`
 }
 
 func (r *recovery) apply(l *layout) {
@@ -78,7 +104,7 @@ func (r *recovery) apply(l *layout) {
 	for _, f := range r.Forks {
 		if l.Place[f.Shard] = []NodeID{f.Node}; f.Shard != l.metaSlot() {
 			last := l.Recovered[f.Shard]
-			l.Recovered[f.Shard] = Recovered{At: r.At, Date: r.Date, Count: last.Count + 1, Closed: true, Refilling: last.Refilling || !f.HasCopy, Lacks: last.Lacks}
+			l.Recovered[f.Shard] = Recovered{At: r.At, Date: r.Date, Count: last.Count + 1, Closed: true, Witness: slices.Contains(r.Witnesses, f.Shard), Refilling: last.Refilling || !f.HasCopy, Lacks: last.Lacks}
 		}
 	}
 }
@@ -87,8 +113,11 @@ func (r *recovery) apply(l *layout) {
 func (c *Cluster) BeginRecovery(ctx context.Context, plan *RecoveryPlan) error {
 	p := plan.picture
 	now := time.Now().UnixMicro()
-	r := &recovery{max(uint64(now), plan.highest+forkStep), now, plan.lost, slices.Clone(plan.Forks)}
+	r := &recovery{max(uint64(now), plan.highest+forkStep), now, plan.lost, slices.Clone(plan.Forks), nil}
 	for i, f := range r.Forks {
+		if f.HasCopy && slices.Min(p.newestVersions()) >= version.Sixth {
+			r.Witnesses = append(r.Witnesses, f.Shard)
+		}
 		r.Forks[i].HasCopy = f.HasCopy && plan.IsCurrent(f.Shard) // Any other needs a refill, as a backup does.
 	}
 	var err error
@@ -175,6 +204,7 @@ func (l *layout) endRecovery(shards map[int]Recovered) {
 				r.Lacks = ended.Lacks
 			}
 			r.Closed, r.Refilling = r.Closed && ended.Closed, r.Refilling && ended.Refilling
+			r.Witness = r.Witness && r.Closed
 			l.Recovered[shard] = r
 		}
 	}

@@ -33,12 +33,10 @@ func (n *Node) registerPresent() presentCall {
 }
 
 // newLeader fails with [settings.ErrMixedScope] if the node must stop.
-func (n *Node) newLeader(s int, lead *replica.Lead) (_ *shard.Leader, err error) {
-	var present *shard.Present
-	if n.cluster.Recovered(s).Outdated() {
-		if present, err = n.askPresent(lead.Context()); present != nil {
-			err = present.PutScope(n.local(s), lead)
-		}
+func (n *Node) newLeader(s int, lead *replica.Lead) (*shard.Leader, error) {
+	present, err := n.askPresent(lead.Context(), s)
+	if present != nil {
+		err = present.PutScope(n.local(s), lead)
 	}
 	if err != nil {
 		return nil, err
@@ -52,15 +50,10 @@ func (n *Node) newLeader(s int, lead *replica.Lead) (_ *shard.Leader, err error)
 	return l, err
 }
 
-// askPresent returns nil if every shard has gone back.
-func (n *Node) askPresent(ctx context.Context) (*shard.Present, error) {
+// askPresent returns nil if no shard knows better.
+func (n *Node) askPresent(ctx context.Context, outdated int) (*shard.Present, error) {
 	for {
-		var witnesses []int
-		for s := range n.Shards() {
-			if r := n.cluster.Recovered(s); !r.Refilling && (!r.Closed || n.cluster.ActiveVersion() >= version.Sixth) {
-				witnesses = append(witnesses, s)
-			}
-		}
+		witnesses := n.cluster.WitnessesFor(outdated)
 		if witnesses == nil {
 			return nil, nil
 		}
@@ -81,9 +74,9 @@ func (n *Node) askPresent(ctx context.Context) (*shard.Present, error) {
 	}
 }
 
-// presentIn needs an open shard before [version.Sixth].
+// presentIn asks an open shard in a way that older programs answer, until the version is raised.
 func (n *Node) presentIn(ctx context.Context, s int) (shard.Present, error) {
-	if n.cluster.ActiveVersion() >= version.Sixth {
+	if n.cluster.ActiveVersion() >= version.Sixth || n.cluster.Recovered(s).Witness {
 		return n.present.Call(ctx, s, none{})
 	}
 	header, err := n.calls.header.Call(ctx, s, none{})

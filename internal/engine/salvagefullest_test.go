@@ -43,7 +43,8 @@ func TestASalvageThatLacksReposDoesNotDisplaceABackupThatHasThem(t *testing.T) {
 	require.NoError(t, w.node.Backups().Write(t.Context(), &whole, nil))
 	_, err := w.node.Backups().Save(t.Context(), folder.Address, false)
 	require.NoError(t, err)
-	w.follower("reader").catchUp() // The salvage is the later one.
+	_, err = w.node.calls.tickLog.Call(t.Context(), 0, none{}) // The salvage is the later one.
+	require.NoError(t, err)
 	salvage := w.salvageWithoutStateOf(w.repos()[0].DID())
 
 	shard := whole.Bytes()[bytes.Index(whole.Bytes(), []byte("atmirror group")) : whole.Len()-50] // up to the index and the sum

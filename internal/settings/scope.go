@@ -46,19 +46,11 @@ func evidenceIn(h store.Header) scopeEvidence {
 // scopeBy reads each shard's header in some way. One that cannot be read says nothing.
 func (s *Service) scopeBy(read func(shard int) (store.Header, error)) scopeEvidence {
 	found := scopeEvidence{ToldChosen: s.cfg.Chosen, ToldWhole: !s.cfg.Chosen}
-	var outdated scopeEvidence
-	allOutdated := true
 	for shard := range s.cfg.Cluster.Shards() {
-		r, into := s.cfg.Cluster.Recovered(shard), &found
-		if allOutdated = allOutdated && r.Refilling; r.Outdated() {
-			into = &outdated
+		// One that has witnesses is about to take their scope.
+		if header, err := read(shard); err == nil && s.cfg.Cluster.WitnessesFor(shard) == nil {
+			found.add(evidenceIn(header))
 		}
-		if header, err := read(shard); err == nil {
-			into.add(evidenceIn(header))
-		}
-	}
-	if allOutdated { // Otherwise those are about to take the others' scope.
-		found.add(outdated)
 	}
 	return found
 }

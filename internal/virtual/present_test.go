@@ -22,7 +22,7 @@ import (
 // In each of these a shard goes back in time, and the rest of the cluster does not.
 var presentStories = []func(*archived){
 	feedAfterLostErasures, widenedSinceTheBackup, narrowedSinceTheBackup, appDroppedSinceTheBackup, appDroppedAndNoShardKnows,
-	consumerMadeAnew, trustedBeforeTheLoss, appLogAfterAnEmptyStart,
+	consumerMadeAnew, trustedBeforeTheLoss, appLogAfterAnEmptyStart, onlyOldCopiesKnow,
 }
 
 func TestARecoveredShardJoinsThePresent(t *testing.T) {
@@ -228,4 +228,21 @@ func appLogAfterAnEmptyStart(a *archived) {
 		page, err := a.nodes[0].Reader("hoard").Log(a.ctx, a.nodes[0].ShardOf(a.did(0)[0]), 0, 1, 0)
 		return err == nil && page.Head != 0
 	})
+}
+
+// onlyOldCopiesKnow has one survivor, which is out of touch, so that every shard is refilled.
+func onlyOldCopiesKnow(a *archived) {
+	a.size, a.cfg.Shards, a.cfg.Replicas = 4, 4, 3
+	a.foundAndLoad()
+	require.NoError(a.t, a.openEverywhere(changelog.Opening{Name: "dropped"}))
+	a.save()
+	require.NoError(a.t, a.nodes[0].DropConsumer(a.ctx, "dropped"))
+	order := a.lose(a.nodes[1:]...)
+	order.Backup, order.NoBackup = folder, false
+	time.Sleep(time.Minute)
+	report, err := a.nodes[0].Recover(a.ctx, order)
+	require.True(a.t, err == nil && len(report.MayBeOld) == 3 && len(report.FromBackup) == 1, "%+v %v", report, err)
+	consumers, err := a.nodes[0].Consumers(a.ctx)
+	require.NoError(a.t, err)
+	require.Empty(a.t, consumers)
 }
