@@ -21,7 +21,7 @@ const mostManifests = 16
 // StoreSalvage adds a backup to an archive, with each shard from a salvage or from the newest backup there, whichever has
 // more of it. So the salvages of several disks add up. It returns the shards that it took, and what the result lacks.
 //
-// Nothing locks an archive. So it looks again after each manifest, and writes another if the newest lacks what a salvage has added.
+// Nothing locks an archive. So it looks again after each manifest, and writes another if the newest lacks what another has added.
 func StoreSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (_ Saved, taken []int, _ Loss, _ error) {
 	before, err := a.IDs(ctx)
 	if err != nil {
@@ -107,7 +107,7 @@ func uploadSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (
 	return offer{m, in.Loss}, err
 }
 
-// offersSince returns the newest backup, and then the salvages that an earlier listing lacked. It waits until one that was written is listed.
+// offersSince returns the newest backup, and then those that an earlier listing lacked. It waits until one that was written is listed.
 func offersSince(ctx context.Context, a *archive.Archive, before []archive.ID, written archive.ID) ([]offer, error) {
 	ids, err := a.IDsWith(ctx, written)
 	if err != nil {
@@ -121,9 +121,9 @@ func offersSince(ctx context.Context, a *archive.Archive, before []archive.ID, w
 	for _, id := range slices.Backward(ids) {
 		if id == newest.ID || slices.Contains(before, id) {
 			continue
-		} else if o, err := offerOf(a.Manifest(ctx, id)); err == nil && o.Loss != nil {
+		} else if o, err := offerOf(a.Manifest(ctx, id)); err == nil {
 			offers = append(offers, o)
-		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}

@@ -108,7 +108,7 @@ func (s *Source) save(ctx context.Context, _ int, req saveRequest) (saved Saved,
 			return saved, err
 		} else if err := s.claim(ctx, a); err != nil { // A successor would have swept the parts.
 			return saved, err
-		} else if err := a.Finish(ctx, m); err != nil {
+		} else if err := finishLast(ctx, a, m); err != nil {
 			return saved, err
 		}
 	}
@@ -125,6 +125,21 @@ func (s *Source) save(ctx context.Context, _ int, req saveRequest) (saved Saved,
 		return saved, fmt.Errorf("%s is whole, but what is no longer needed could not be deleted: %w", saved.Address, err)
 	}
 	return saved, nil
+}
+
+// finishLast writes a manifest. If a salvage has ended meanwhile, and so has a higher ID, it writes a second above that.
+func finishLast(ctx context.Context, a *archive.Archive, m *archive.Manifest) error {
+	if err := a.Finish(ctx, m); err != nil {
+		return err
+	} else if _, err := a.IDsWith(ctx, m.ID); err != nil {
+		return err
+	}
+	newest, err := newestOf(ctx, a)
+	if err != nil || newest.ID <= m.ID || newest.Loss == nil || newest.Cluster != m.Cluster {
+		return err
+	}
+	m.ID = newest.ID.Next()
+	return a.Finish(ctx, m)
 }
 
 // begin returns the backup that was interrupted, if that is the one asked for, and else a new one.

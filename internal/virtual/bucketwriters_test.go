@@ -17,7 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup/archive"
 )
 
-var writerStories = []func(*archived){backupOvertakesSalvage, salvagesEndTogether, deletedBackupStaysDeleted, erasureDuringTheFirstBackup, versionsOutlastTheirObjects}
+var writerStories = []func(*archived){backupOvertakesSalvage, salvageOvertakesBackup, salvagesEndTogether, deletedBackupStaysDeleted, erasureDuringTheFirstBackup, versionsOutlastTheirObjects}
 
 func TestWritersOfOneBucket(t *testing.T) { playSeeds(t, "TestWritersChild", len(writerStories)) }
 
@@ -63,6 +63,21 @@ func backupOvertakesSalvage(a *archived) {
 	for _, key := range a.keys("backups/") {
 		require.NoError(a.t, a.verify(folder+"/"+key))
 	}
+}
+
+func salvageOvertakesBackup(a *archived) {
+	a.found("")
+	a.commit(0, time.Minute)
+	older := a.salvageNow()
+	want := a.commit(0, time.Minute)
+	a.beforeFirstPut("backups/", func() {
+		time.Sleep(time.Second)
+		older()
+	})
+	a.save()
+	time.Sleep(time.Second)
+	a.killAll()
+	require.Equal(a.t, want, a.found(folder))
 }
 
 func salvagesEndTogether(a *archived) {

@@ -84,7 +84,7 @@ func (a *Archive) Finish(ctx context.Context, m *Manifest) error {
 
 // Conclude notes that a backup has finished, so that nobody goes on with it if its manifest is deleted.
 func (a *Archive) Conclude(ctx context.Context, id ID) error {
-	if b, err := a.Begun(ctx); err != nil || b.ID != id || b.Cluster == "" {
+	if b, err := a.Begun(ctx); err != nil || b.ID > id || b.Cluster == "" {
 		return err
 	}
 	return a.Begin(ctx, Begun{ID: id})
