@@ -95,6 +95,9 @@ func (b *s3Bucket) OldVersions(ctx context.Context, prefix string) iter.Seq2[Ver
 				}
 				return
 			}
+			if aws.ToBool(page.IsTruncated) && aws.ToString(page.NextKeyMarker) == "" {
+				return // The store has taken it for a plain listing.
+			}
 			old := slices.DeleteFunc(page.Versions, func(v types.ObjectVersion) bool { return v.IsLatest == nil || *v.IsLatest })
 			for _, marker := range page.DeleteMarkers {
 				old = append(old, types.ObjectVersion{Key: marker.Key, VersionId: marker.VersionId})

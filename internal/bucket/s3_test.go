@@ -6,12 +6,14 @@ import (
 	"encoding/pem"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -106,6 +108,16 @@ func TestOnlyAStoreWithVersionsMustListThem(t *testing.T) {
 		}
 		require.Equal(t, c.fails, failed, c)
 	}
+}
+
+func TestAStoreMayIgnoreTheQuestionForVersions(t *testing.T) {
+	var asked atomic.Bool
+	b := openStore(t, func(w http.ResponseWriter, _ *http.Request) {
+		if assert.False(t, asked.Swap(true)) {
+			fmt.Fprint(w, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>")
+		}
+	})
+	require.Empty(t, maps.Collect(b.OldVersions(t.Context(), "")))
 }
 
 func BenchmarkPut(b *testing.B) {

@@ -39,11 +39,11 @@ func (a *archived) salvageNow() (store func()) {
 	}
 }
 
-// beforeFirstPut holds up one upload for as long as something else takes.
-func (a *archived) beforeFirstPut(prefix string, meanwhile func()) {
+// beforeFirstManifest holds up one upload for as long as something else takes.
+func (a *archived) beforeFirstManifest(meanwhile func()) {
 	var seen atomic.Bool
 	a.bucket.Before(func(_ context.Context, verb, key string) error {
-		if verb == "Put" && strings.HasPrefix(key, prefix) && !seen.Swap(true) {
+		if verb == "Put" && strings.HasPrefix(key, "backups/") && !seen.Swap(true) {
 			meanwhile()
 		}
 		return nil
@@ -54,7 +54,7 @@ func backupOvertakesSalvage(a *archived) {
 	a.found("")
 	a.commit(0, time.Minute)
 	store := a.salvageNow()
-	a.beforeFirstPut("backups/", func() {
+	a.beforeFirstManifest(func() {
 		time.Sleep(2 * time.Second)
 		a.save()
 	})
@@ -70,7 +70,7 @@ func salvageOvertakesBackup(a *archived) {
 	a.commit(0, time.Minute)
 	older := a.salvageNow()
 	want := a.commit(0, time.Minute)
-	a.beforeFirstPut("backups/", func() {
+	a.beforeFirstManifest(func() {
 		time.Sleep(time.Second)
 		older()
 	})
@@ -86,7 +86,7 @@ func salvagesEndTogether(a *archived) {
 	older := a.salvageNow()
 	want := a.commit(0, time.Minute)
 	newer := a.salvageNow()
-	a.beforeFirstPut("backups/", func() {
+	a.beforeFirstManifest(func() {
 		time.Sleep(2 * time.Second)
 		older()
 	})
@@ -119,7 +119,7 @@ func erasureDuringTheFirstBackup(a *archived) {
 	var ending, asked sync.WaitGroup
 	ending.Add(1)
 	asked.Add(1)
-	a.beforeFirstPut("backups/", func() { ending.Done(); asked.Wait() })
+	a.beforeFirstManifest(func() { ending.Done(); asked.Wait() })
 	a.found("")
 	ending.Wait()
 	early := a.eraseAndAsk()
