@@ -121,7 +121,7 @@ func (c *drainCmd) Run(ctx context.Context, out io.Writer) error {
 	if err := c.move(ctx, io.Discard, "drain", ""); err != nil {
 		return err
 	}
-	needed, err := c.needed(ctx)
+	needed, err := c.needed(ctx) // A node with an earlier program does not check this itself.
 	for began := time.Now(); err == nil && needed > 0 && time.Since(began) < spareWait && syncx.Sleep(ctx, spareWait/20); {
 		needed, err = c.needed(ctx)
 	}

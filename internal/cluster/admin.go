@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -142,14 +143,21 @@ func (ch change) apply(l *layout) error {
 //
 // Drain returns when that is done. If ctx ends first, the work goes on.
 func (c *Cluster) Drain(ctx context.Context, node string) error {
-	return c.administer(ctx, changeDrain, node, func(p *picture, id NodeID) bool {
+	var stuck error
+	began := time.Now()
+	err := c.administer(ctx, changeDrain, node, func(p *picture, id NodeID) bool {
 		for slot, g := range p.groups {
+			if g != nil && g.Leader == id && p.mayLead(id, g) && p.member(id).Draining && time.Since(began) > releaseWait {
+				stuck = fmt.Errorf("%s %w: no other voter of shard %d has its newest apps. Give them to the other nodes, and drain it again", node, ErrStillNeeded, slot)
+				return true
+			}
 			if g == nil || g.Leader == id || g.has(id) && !p.still(slot) || slices.Contains(p.Place[slot], id) && p.hasRoom(p.Place[slot]) {
 				return false
 			}
 		}
 		return true
 	})
+	return cmp.Or(err, stuck)
 }
 
 // Remove drains a node, alive or not, and takes it out of the cluster for good.
@@ -174,7 +182,9 @@ func (c *Cluster) administer(ctx context.Context, kind changeKind, node string, 
 		return err
 	}
 	if kind == changeRemove {
-		c.outliveController(ctx, func(voter NodeID) bool { return voter == id }, 0)
+		c.removing.Store(&id, nil)
+		defer c.removing.Delete(&id)
+		c.outliveController(ctx, c.removes, 0)
 	}
 	if _, err := c.request(ctx, change{Kind: kind, Node: id, Addr: node}); err != nil {
 		return err

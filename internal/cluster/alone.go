@@ -14,11 +14,12 @@ import (
 
 // noteStrangers takes the greetings of a start.
 func (c *Cluster) noteStrangers(greetings []greeting) {
-	l := c.view.Load()
+	l, copied := c.view.Load(), c.copied()
 	var strangers []string
 	for _, g := range greetings {
 		met := slices.Contains(l.Barred, g.at) || slices.ContainsFunc(l.Nodes, func(m member) bool { return m.Addr == g.at })
-		if !met && g.at != c.addr && g.Boot != c.boot {
+		// The cluster may also have grown at the address of a dead or removed member. Only a known copy waits for those.
+		if (!met || copied && slices.Contains(c.cfg.Join, g.at)) && g.at != c.addr && g.Boot != c.boot {
 			strangers = append(strangers, g.at)
 		}
 	}
@@ -34,7 +35,8 @@ func (c *Cluster) noteStrangers(greetings []greeting) {
 // meetStrangers takes greetings whose layouts have been adopted.
 func (c *Cluster) meetStrangers(greetings []greeting) {
 	if slices.ContainsFunc(greetings, func(g greeting) bool {
-		return g.err == nil && g.ID != c.id && (g.Cluster == "" || g.Cluster == c.ID())
+		m := c.view.Load().member(g.ID) // One that was dead already knows no more than this disk.
+		return g.err == nil && g.ID != c.id && (m == nil || !m.Dead) && (g.Cluster == "" || g.Cluster == c.ID())
 	}) {
 		c.strangers.Store(nil)
 	}

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // withOneAway kills the last of three nodes and waits until it has no vote. From then on no shard may be led by its only voter.
@@ -145,4 +147,27 @@ func TestADiskThatComesBackAfterAStartWithoutItTakesItsPlaceAgain(t *testing.T) 
 	s.StartAll()
 	require.Len(t, s.AwaitBalance().Nodes, 3)
 	s.requireAll(0, 1, 2)
+}
+
+func TestALostVoterIsRemovedBesideANewMachineWhileTheThirdIsDown(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 3, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Tick = 25 * time.Millisecond }})
+	survivor, fresh := s.Nodes[0], s.Add()
+	s.Nodes[2].Kill()
+	s.Await("the node to lose its votes", func(cluster.Status) bool {
+		return !slices.ContainsFunc(survivor.Replicas().Statuses(), func(r replica.Status) bool { return len(r.Voters) != 2 })
+	})
+	s.write(0, 10)
+	s.Nodes[1].Kill()
+	s.awaitProblem("start another node and then remove it")
+	ctx := s.Context()
+	require.NoError(t, errors.Join(syncx.Together(s.Nodes[1:], func(n *clustertest.Node) error {
+		if n == fresh {
+			return n.TryStart(ctx)
+		}
+		return survivor.Remove(ctx, n.Addr)
+	})...))
+	require.Len(t, s.AwaitBalance().Nodes, 2)
+	s.write(3, 10)
+	s.requireAll(0, 3)
 }

@@ -63,7 +63,10 @@ type Cluster struct {
 	strangers    atomic.Pointer[[]string]  // addresses of which one must answer before the node acts alone
 	controller   atomic.Pointer[controller]
 	gauge        gauge
-	unreached    atomic.Bool // see noteUnreached
+	unreached    atomic.Bool                                    // see noteUnreached
+	mute         atomic.Bool                                    // see watchOwnCalls
+	removing     sync.Map                                       // has a *NodeID for each call of Remove that is under way
+	vetJoin      func(ctx context.Context, member string) error // see BeforeJoining
 	traffic      traffic
 	lineage      lineage
 	restartCheck restartCheck
@@ -143,6 +146,8 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 		return err
 	}
 	c.busy.Go(c.stayInTouch)
+	c.busy.Go(c.watchOwnCalls)
+	c.busy.Go(c.keepMark)
 	c.busy.Go(c.saveLayouts)
 	c.busy.Go(c.awaitTrust)
 	if c.cfg.Restore != nil {

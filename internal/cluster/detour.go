@@ -1,9 +1,12 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // allowDetours lets this node reach a member through a third while the link between the two is broken.
@@ -29,4 +32,34 @@ func (c *Cluster) otherAddrs() (addrs []string) {
 		}
 	}
 	return addrs
+}
+
+// detoured lists the members that this node reaches only through another, for its report.
+func (c *Cluster) detoured(l *layout) (ids []NodeID) {
+	if l.active() < version.Sixth {
+		return nil
+	}
+	for _, m := range l.Nodes {
+		if addr, _, err := (directory{c}).Reach(m.ID); err == nil && c.pool.Detoured(addr) {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// reaches reports whether one node could call another, directly or through a third, if some were gone.
+func (p *picture) reaches(from, to NodeID, gone func(NodeID) bool) bool {
+	direct := func(from, to NodeID) bool { return !slices.Contains(p.reports[from].Detoured, to) }
+	return direct(from, to) || slices.ContainsFunc(p.Nodes, func(via member) bool {
+		return p.up(via.ID) && !gone(via.ID) && !p.reports[via.ID].Fitness.Failing && direct(from, via.ID) && direct(via.ID, to)
+	})
+}
+
+func (p *picture) detourProblems() (problems []string) {
+	for _, m := range p.Nodes {
+		if r := p.reports[m.ID]; r != nil && len(r.Detoured) > 0 {
+			problems = append(problems, fmt.Sprintf("%s reaches %s only through another node: check the network between them", m.name(), strings.Join(p.names(r.Detoured...), ", ")))
+		}
+	}
+	return problems
 }

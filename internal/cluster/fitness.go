@@ -5,8 +5,11 @@ package cluster
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/fitness"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // ErrUnfit means that a node is half broken, and that others would serve its clients better.
@@ -17,7 +20,31 @@ func (c *Cluster) Fitness() fitness.Verdict {
 	if c.unreached.Load() && !within(&c.briefed, lonelyAfter) {
 		return fitness.Verdict{Unfit: "the other nodes cannot reach its peer port", Failing: true}
 	}
+	if c.mute.Load() {
+		return fitness.Verdict{Unfit: "it cannot reach the other nodes, although they reach it", Failing: true}
+	}
 	return c.host.Fitness()
+}
+
+// muteAfter leaves time to find a detour.
+const muteAfter = 3 * time.Second
+
+// watchOwnCalls finds out whether this node can call anyone, which the controller's calls to it do not show.
+func (c *Cluster) watchOwnCalls() {
+	answers := func(addrs []string) bool {
+		return slices.ContainsFunc(c.greet(c.ctx, addrs), func(g greeting) bool { return g.err == nil })
+	}
+	var failing time.Time // since when
+	for c.pool != nil && syncx.Sleep(c.ctx, 2*greetEvery) {
+		controller := c.Locate(c.view.Load().metaSlot()).Leader
+		addr, _, err := directory{c}.Reach(controller)
+		if controller == c.id || !within(&c.briefed, muteAfter) || err == nil && answers([]string{addr}) || answers(c.otherAddrs()) || c.Size() == 1 {
+			failing = time.Time{}
+		} else if failing.IsZero() {
+			failing = time.Now()
+		}
+		c.mute.Store(!failing.IsZero() && c.briefed.Load().Sub(failing) > muteAfter)
+	}
 }
 
 // noteUnreached takes a survey that this node has made because the controller does not call. A node

@@ -172,6 +172,11 @@ func (c *Cluster) joinThrough(ctx context.Context, members []greeting) (*layout,
 	if l.member(c.id) != nil {
 		return l, nil
 	}
+	if c.vetJoin != nil {
+		if err := c.vetJoin(ctx, newest.at); err != nil {
+			return nil, err
+		}
+	}
 	var err error
 	for _, g := range members {
 		if l, err = c.askToJoin(ctx, g.at); err == nil {

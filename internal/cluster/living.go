@@ -1,10 +1,14 @@
 package cluster
 
-// Living returns the zone of each member that has not been declared dead, and of this node.
+import "slices"
+
+// Living returns the zone of this node, and of each member that is expected to run:
+// it has not been declared dead, nor been drained of all its shards.
 func (c *Cluster) Living() map[NodeID]string {
-	zones := map[NodeID]string{}
-	for _, m := range c.view.Load().Nodes {
-		if !m.Dead || m.ID == c.id {
+	l, zones := c.view.Load(), map[NodeID]string{}
+	for _, m := range l.Nodes {
+		emptied := m.Draining && !slices.ContainsFunc(l.Place[:l.Shards], func(place []NodeID) bool { return slices.Contains(place, m.ID) })
+		if !m.Dead && !emptied || m.ID == c.id {
 			zones[m.ID] = m.Zone
 		}
 	}

@@ -160,7 +160,7 @@ func nothing(NodeID) struct{} { return struct{}{} }
 
 // outliveController lets the membership group go on if one of its two voters is lost for good, as no controller could
 // decide that. The vote goes to a third replica that is up, or else to newcomer unless that is 0. It reports whether newcomer is needed.
-func (c *Cluster) outliveController(ctx context.Context, lost func(NodeID) bool, newcomer NodeID) (needed bool) {
+func (c *Cluster) outliveController(ctx context.Context, lost func(survivor, other NodeID) bool, newcomer NodeID) (needed bool) {
 	p := c.survey(ctx, c.view.Load().layout, noBriefing)
 	slot := p.metaSlot()
 	if p.groups[slot] != nil {
@@ -173,7 +173,7 @@ func (c *Cluster) outliveController(ctx context.Context, lost func(NodeID) bool,
 			case g.Slot != slot || g.Heir == id:
 			case g.Other == newcomer:
 				needed = true
-			case p.reports[g.Other] == nil && lost(g.Other) && g.Heir != 0 && (newcomer != 0 || !p.leaving(id)):
+			case p.reports[g.Other] == nil && lost(id, g.Other) && g.Heir != 0:
 				needed = needed || g.Heir == newcomer
 				c.own.order.CallEach(ctx, []NodeID{id}, func(NodeID) order { return order{Version: r.Version, Survive: []pair{g}} })
 			}
@@ -182,13 +182,23 @@ func (c *Cluster) outliveController(ctx context.Context, lost func(NodeID) bool,
 	return needed
 }
 
-// outlivePredecessor does that if a newcomer has taken the voter's address. The replaced node cannot do
-// the same: it has stopped, and after a start must hear its partner.
+// removes reports whether this node has been told to remove a survivor's partner.
+func (c *Cluster) removes(survivor, other NodeID) bool {
+	for id := range c.removing.Range {
+		if *id.(*NodeID) == other {
+			return !c.view.Load().leaving(survivor)
+		}
+	}
+	return false
+}
+
+// outlivePredecessor gives a newcomer the vote of one whose address it has taken, or that is being removed. A replaced
+// node cannot do the same: it has stopped, and after a start must hear its partner.
 func (c *Cluster) outlivePredecessor(ctx context.Context, newcomer member) (needed bool) {
-	replaced := func(id NodeID) bool {
+	replaced := func(survivor, id NodeID) bool {
 		// An earlier newcomer may have been lost before the layout had its address.
 		addr, _, _ := directory{c}.Reach(id)
-		return addr == newcomer.Addr || addr == ""
+		return addr == newcomer.Addr || addr == "" || c.removes(survivor, id)
 	}
 	if within(&c.briefed, lonelyAfter) {
 		return false
@@ -199,17 +209,22 @@ func (c *Cluster) outlivePredecessor(ctx context.Context, newcomer member) (need
 
 // missedProblems tells the operator which silent nodes some groups cannot do without.
 func (p *picture) missedProblems() (problems []string) {
-	missed := map[NodeID]int{}
-	for _, r := range p.reports {
+	missed, heirless := map[NodeID]int{}, map[NodeID]bool{}
+	for id, r := range p.reports {
 		for _, g := range r.Pairs {
 			if p.groups[g.Slot] == nil && p.reports[g.Other] == nil {
 				missed[g.Other]++
+				heirless[g.Other] = heirless[g.Other] || g.Slot == p.metaSlot() && p.heir(g.Slot, p.Place[g.Slot], id) == 0
 			}
 		}
 	}
 	for _, m := range p.Nodes {
 		if missed[m.ID] > 0 && !p.lost(m.ID) {
-			problems = append(problems, fmt.Sprintf("%d replica groups have only two voters, and wait for %s: start it, replace its disk or remove it", missed[m.ID], m.name()))
+			cure := "start it, replace its disk or remove it"
+			if heirless[m.ID] {
+				cure = "start it, replace its disk, or start another node and then remove it"
+			}
+			problems = append(problems, fmt.Sprintf("%d replica groups have only two voters, and wait for %s: %s", missed[m.ID], m.name(), cure))
 		}
 	}
 	return problems

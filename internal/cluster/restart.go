@@ -45,7 +45,9 @@ func (p *picture) safeToRestart() error {
 		}
 		working := len(p.working(g))
 		complete := len(p.Place[slot]) < 3 && working == len(g.Voters) && working >= len(p.Place[slot])
-		if !complete && !canSpareOne(working, len(g.Voters)) {
+		if slices.ContainsFunc(p.Nodes, func(m member) bool {
+			return (!complete || !slices.Contains(g.Voters, m.ID)) && !p.goesOn(g, func(id NodeID) bool { return id == m.ID })
+		}) {
 			exposed++
 		}
 	}
@@ -53,6 +55,18 @@ func (p *picture) safeToRestart() error {
 		return fmt.Errorf("%d of %d replica groups cannot spare a node now: see `cluster status`", exposed, len(p.groups))
 	}
 	return nil
+}
+
+// goesOn reports whether a group would have a working voter in touch with a majority, if some nodes were gone.
+func (p *picture) goesOn(g *ledGroup, gone func(NodeID) bool) bool {
+	left := slices.DeleteFunc(p.working(g), gone)
+	return slices.ContainsFunc(left, func(leader NodeID) bool {
+		votes := 0
+		for _, voter := range left {
+			votes += oneIf(p.reaches(leader, voter, gone) && p.reaches(voter, leader, gone))
+		}
+		return votes > len(g.Voters)/2
+	})
 }
 
 func canSpareOne(working, voters int) bool { return working-1 > voters/2 }

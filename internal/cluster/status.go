@@ -179,7 +179,7 @@ func (p *picture) status() Status {
 	slices.SortFunc(s.Nodes, func(a, b NodeStatus) int { return strings.Compare(a.Name, b.Name) })
 
 	s.Balanced = len(s.Problems) == 0 && moving == 0 && unready == 0 && p.atRest()
-	s.Problems = append(s.Problems, p.lossProblems()...)
+	s.Problems = slices.Concat(s.Problems, p.detourProblems(), p.lossProblems())
 	return s
 }
 
@@ -198,16 +198,19 @@ func (p *picture) stuckOn(m member) (copies int) {
 	return copies
 }
 
-// needing counts the groups that might stop if a node did.
+// needing counts the groups that might stop if a node did. Drained nodes may be stopped together.
 func (p *picture) needing(id NodeID) (groups int) {
+	drained := func(id NodeID) bool { m := p.member(id); return m != nil && m.Draining }
+	gone := func(other NodeID) bool { return other == id || drained(id) && drained(other) }
 	for _, g := range p.groups {
 		if g == nil { // Its voters are unknown: a node leaves the place when a move begins.
 			groups++
 			continue
 		}
-		working := without(p.working(g), id)
-		if slices.Contains(g.Voters, id) && (g.Changing || len(working) <= len(g.Voters)/2) {
-			groups++
+		if slices.Contains(g.Voters, id) {
+			groups += oneIf(g.Changing || !p.goesOn(g, gone))
+		} else { // It may carry a detour.
+			groups += oneIf(!p.goesOn(g, gone) && p.goesOn(g, func(other NodeID) bool { return other != id && gone(other) }))
 		}
 	}
 	return groups

@@ -72,6 +72,7 @@ type report struct {
 	Led       []ledGroup    // groups that it leads
 	Awaited   []NodeID      // nodes that its restarted replicas must hear from before they vote
 	Pairs     []pair        `cbor:",omitempty"`
+	Detoured  []NodeID      `cbor:",omitempty"` // nodes that it reaches only through another
 
 	Program   version.Range
 	Saved     int  // the version that its directory demands of a program
@@ -148,7 +149,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 	v := c.view.Load()
 	r := &report{Version: v.Version, Boot: c.boot, Zone: c.cfg.Zone, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Fitness: c.Fitness(), Health: c.host.Health(), Space: c.host.Space(), Work: c.workload()}
 	r.Program, r.Saved, r.OldSecret = c.cfg.Versions, int(c.savedVersion.Load()), c.cfg.OldSecret != ""
-	r.Distance = c.host.RoundTrip()
+	r.Distance, r.Detoured = c.host.RoundTrip(), c.detoured(v.layout)
 	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < hintLife {
 		r.Rival = claim.Addr
 	}

@@ -18,6 +18,7 @@ var verdicts = []struct {
 }{
 	{erasure.ErrNotErased, http.StatusNotFound, "NotErased"},
 	{cluster.ErrRefused, http.StatusBadRequest, "Refused"},
+	{cluster.ErrStillNeeded, http.StatusConflict, "StillNeeded"},
 	{backup.ErrNotListed, http.StatusServiceUnavailable, NotBackedUp},
 	{backup.ErrNotLifted, http.StatusServiceUnavailable, "NotLifted"},
 }

@@ -87,17 +87,15 @@ func hasFilter(all []collections.Filter, filter collections.Filter) bool {
 // checkCollections refuses a setting that the mirror has never had, since whoever gave it expects a change.
 // An earlier one will do, so that a node can restart unattended. A start that is refused already does not wait to be sure.
 func (s *Service) checkCollections(ctx context.Context, refused bool) error {
-	name := func(f collections.Filter) string { return cmp.Or(strings.Join(f, ","), "*") }
 	for setting := s.cfg.Collections; ; {
 		had, all := s.askFilters(ctx, setting)
 		if len(had) == 0 || hasFilter(had, setting) {
 			return nil
 		} else if all || refused {
-			return fmt.Errorf(`this mirror was created for the collections %q, not %q: start it with that setting, and change them with "collections set" (in Go: SetCollections)`,
-				name(had[0]), name(setting))
+			return otherCollections(had[0], setting)
 		}
 		s.cfg.Logger.Warn("waiting for the other nodes to say whether the mirror has had this list of collections; its first list needs no wait",
-			"setting", name(setting), "first", name(had[0]))
+			"setting", filterName(setting), "first", filterName(had[0]))
 		if !syncx.Sleep(ctx, time.Second) {
 			return ctx.Err()
 		} else if err := s.cfg.Cluster.Err(); err != nil {
@@ -120,4 +118,11 @@ func (s *Service) askFilters(ctx context.Context, sought collections.Filter) (ha
 	defer cancel()
 	first, err := s.history.Call(ctx, 0, none{})
 	return append(had, first.Had...), err == nil
+}
+
+func filterName(f collections.Filter) string { return cmp.Or(strings.Join(f, ","), "*") }
+
+func otherCollections(first, setting collections.Filter) error {
+	return fmt.Errorf(`this mirror was created for the collections %q, not %q: start it with that setting, and change them with "collections set" (in Go: SetCollections)`,
+		filterName(first), filterName(setting))
 }

@@ -88,6 +88,11 @@ func (s *Service) checkScope(ctx context.Context) error {
 	default:
 		s.keepsScope = true
 	}
+	return s.judgeScope(found)
+}
+
+func (s *Service) judgeScope(found scopeEvidence) error {
+	asked := s.cfg.Chosen || s.cfg.WholeNetwork
 	switch mixed := found.ToldChosen && found.ToldWhole; {
 	case s.cfg.Chosen && mixed && found.Whole, s.cfg.WholeNetwork && mixed && (found.Chosen || !found.Whole):
 		return ErrMixedScope

@@ -103,6 +103,7 @@ func New(cfg Config) *Service {
 	s.survey = rpc.RegisterNode(cfg.Cluster.Calls(), "settings.survey", func(context.Context, none) (evidence, error) {
 		return evidence{s.scopeBy(s.lastHeader), s.localFilters()}, nil
 	})
+	cluster.BeforeJoining(cfg.Cluster, "settings.newcomer", s.tellNewcomer, s.checkJoin)
 	return s
 }
 

@@ -3,6 +3,7 @@ package settings
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -19,6 +20,29 @@ type evidence struct {
 func (s *Service) CheckStart(ctx context.Context, refusal error) error {
 	refusal = errors.Join(refusal, s.checkScope(ctx))
 	return errors.Join(refusal, s.checkCollections(ctx, refusal != nil))
+}
+
+// tellNewcomer gathers what CheckStart would find on a node that joined now. It gives no lists of collections unless it has them all.
+func (s *Service) tellNewcomer(ctx context.Context) evidence {
+	found, _ := s.askNodes(ctx)
+	ctx, cancel := context.WithTimeout(ctx, time.Second) // The first shard may be waiting for the newcomer.
+	defer cancel()
+	first, err := s.history.Call(ctx, 0, none{})
+	if err != nil {
+		return evidence{Scope: found.Scope}
+	}
+	found.Filters = append(found.Filters, first.Had...)
+	return found
+}
+
+// checkJoin is CheckStart for an empty node that is no member yet.
+func (s *Service) checkJoin(found evidence) error {
+	found.Scope.add(s.scopeBy(s.storedHeader))
+	refusal := s.judgeScope(found.Scope)
+	if len(found.Filters) > 0 && !hasFilter(found.Filters, s.cfg.Collections) {
+		refusal = errors.Join(refusal, otherCollections(found.Filters[0], s.cfg.Collections))
+	}
+	return refusal
 }
 
 // askNodes also reports whether most of them have answered.

@@ -121,7 +121,11 @@ func (r orderedRun) switches() (all []*toggle) {
 	}, &toggle{
 		name: "drain a node", endsOff: true,
 		set: func(ctx context.Context, node int, on bool) error {
-			return r.call(ctx, node, "/v1/cluster/"+pick(on, "drain", "resume")+"?node="+peerAddress(0), struct{}{}, nil)
+			err := r.call(ctx, node, "/v1/cluster/"+pick(on, "drain", "resume")+"?node="+peerAddress(0), struct{}{}, nil)
+			if err != nil && strings.Contains(err.Error(), "is drained, but") {
+				return nil // That acknowledges the order too.
+			}
+			return err
 		},
 		read: func(ctx context.Context) (bool, error) {
 			var status struct{ Nodes []struct{ State string } }

@@ -18,3 +18,7 @@ It served an erased account and confirmed a `hide` that was then lost, although 
 A cluster shrinks to one voter, whose disk is copied. It grows again at the addresses of its dead or removed members, and the copy then starts alone.
 Its disk, its flags and the silence that it meets are those of a plain restart just after the shrinking, which must go on (history-4). So either both wait or neither does, and for now neither does.
 `cluster.TestADiskFromBeforeGrowthAtTheSameAddresses` shows it, and is expected to fail.
+
+**Fixed for copies of files.** The disks are the same only in their bytes. `raft/mark` holds its own time of birth, which `cp`, `tar` and `rsync` cannot keep. A directory whose mark does not fit waits for every address in `--join`.
+Inode numbers were passed over because they are reused, and change times because `chown` moves them. `engine.TestOnlyACopyOfAShrunkenClusterWaitsForRemovedAddresses` shows it.
+Still open: a volume's snapshot, a file system with no times of birth, and a copy made by a release that wrote no mark.

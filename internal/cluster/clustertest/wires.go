@@ -12,8 +12,9 @@ import (
 type wires struct {
 	mu      sync.Mutex
 	changed *sync.Cond
-	cut     map[string]bool // by address
-	delays  sync.Map        // address to time.Duration
+	cut     map[string]bool    // by address
+	severed map[[2]string]bool // by the addresses of the caller and the called
+	delays  sync.Map           // address to time.Duration
 }
 
 // Isolate silences a node's traffic until Heal.
@@ -26,11 +27,23 @@ func (w *wires) Isolate(node *Node) {
 	})
 }
 
+// Sever silences the connections that one node makes to others until Heal. Theirs to it work.
+func (w *wires) Sever(from *Node, to ...*Node) {
+	w.change(func() {
+		if w.severed == nil {
+			w.severed = map[[2]string]bool{}
+		}
+		for _, node := range to {
+			w.severed[[2]string{from.Addr, node.Addr}] = true
+		}
+	})
+}
+
 // Delay makes each round trip to and from a node take at least so long.
 func (w *wires) Delay(node *Node, d time.Duration) { w.delays.Store(node.Addr, d) }
 
 // Heal ends all isolation.
-func (w *wires) Heal() { w.change(func() { w.cut = nil }) }
+func (w *wires) Heal() { w.change(func() { w.cut, w.severed = nil, nil }) }
 
 func (w *wires) change(fn func()) {
 	w.mu.Lock()
@@ -64,7 +77,7 @@ func (c *wire) pass() {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for !c.closed && c.from != c.to && (w.cut[c.from] || w.cut[c.to]) {
+	for !c.closed && c.from != c.to && (w.cut[c.from] || w.cut[c.to] || w.severed[[2]string{c.from, c.to}]) {
 		w.changed.Wait()
 	}
 }

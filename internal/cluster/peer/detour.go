@@ -177,3 +177,15 @@ func splice(ctx context.Context, s *Stream, conn net.Conn) {
 	}()
 	_, _ = io.Copy(s, conn)
 }
+
+// Detoured reports whether some lane to an address leads through another member.
+func (p *Pool) Detoured(addr string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for lane := range patience {
+		if d := p.detours[linkKey{addr: addr, lane: Lane(lane)}]; d != nil && d.via != "" {
+			return true
+		}
+	}
+	return false
+}

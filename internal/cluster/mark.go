@@ -1,0 +1,66 @@
+package cluster
+
+// The mark is a file that holds its own time of birth, which no copy of the file shares. So it shows a directory that was
+// put back file by file. It cannot show a volume's snapshot, so a mark that fits excuses no other wait.
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+const markName = "mark"
+
+// copied reports whether the node's directory is known to be a copy.
+func (c *Cluster) copied() bool {
+	f, err := c.cfg.FS.Open(c.markPath())
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	written, err := io.ReadAll(io.LimitReader(f, 64))
+	return err == nil && string(written) != birth(f)
+}
+
+func (c *Cluster) markPath() string { return c.cfg.FS.PathJoin(c.cfg.Dir, raftDir, markName) }
+
+// keepMark makes a new mark whenever the members change, so that even a copy which is written over the old files differs.
+func (c *Cluster) keepMark() {
+	var marked []member
+	for c.pool != nil {
+		if v := c.view.Load(); !c.mayHaveGrown() && !slices.Equal(marked, v.Nodes) {
+			marked = v.Nodes
+			if err := c.writeMark(); err != nil {
+				c.log.Warn("cannot mark the data directory, so a copy of it may pass for the original", "err", err)
+			}
+		}
+		if !syncx.Sleep(c.ctx, greetEvery) {
+			return
+		}
+	}
+}
+
+func (c *Cluster) writeMark() error {
+	fsys, path := c.cfg.FS, c.markPath()
+	dir, err := fsys.OpenDir(fsys.PathDir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if birth(dir) == "" {
+		return fsys.RemoveAll(path)
+	}
+	f, err := fsys.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.WriteString(f, birth(f))
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return errors.Join(fsys.Rename(path+".new", path), dir.Sync())
+}

@@ -1,0 +1,38 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// ErrStillNeeded means that a drain holds, but the node cannot be stopped.
+var ErrStillNeeded = errors.New("is drained, but must keep running")
+
+// releaseWait is how long the other nodes get to be able to do without a drained one.
+const releaseWait = 5 * time.Second
+
+// Release drains a node, and returns nil only if it can then be stopped.
+func (c *Cluster) Release(ctx context.Context, node string) error {
+	if err := c.Drain(ctx, node); err != nil {
+		return err
+	}
+	for began := time.Now(); ; {
+		p := c.survey(ctx, c.view.Load().layout, noBriefing)
+		id, err := p.find(node)
+		if err != nil {
+			return fmt.Errorf("%s was removed in the meantime", node)
+		}
+		needed := p.needing(id)
+		if needed == 0 {
+			return nil
+		}
+		if time.Since(began) > releaseWait || !syncx.Sleep(ctx, surveyEvery) {
+			return fmt.Errorf("%s %w: without it and the other drained nodes, %d replica groups would have no majority that is up, in touch, caught up and has disk space. "+
+				"See `cluster status`, bring back, resume or add a node, and drain it again", node, ErrStillNeeded, needed)
+		}
+	}
+}
