@@ -88,10 +88,12 @@ Five voters at first shrank to three, which [lost confirmed writes with one zone
 
 ## Why the third node's return still does not help (K120)
 
-This is an argument, and the model does not check it yet. Suppose that A and B are the voters, and that A may go on with C once B is silent. C could see to it that only one of the two ever does. That is not enough:
+`replica.TestOutlivingAPartnerThatReturnsLetsOneOldDiskLoseAWrite` plays this on the real replicas. It also covers a third node that is still being rebuilt (K121).
+Suppose that A and B are the voters, and that A may go on with C once B is silent. C could see to it that only one of the two ever does. That is not enough:
 
 1. B is cut off. A and C go on, and confirm a write.
 2. A restarts on a disk from before that. C is out of reach, and B is back.
 
 A and B now hold and hear just what they would after a plain restart of A while C is away. If they go on, one old disk has lost a write. If they wait, so does every such restart.
 A refused connection does not prove that B has ended, since a firewall or a proxy gives the same. A lease on B's word would trust a clock, and make a slow reboot wait.
+So the stop stays, and `cluster.TestAPairThatLosesAVoterGoesOnWithTheThirdNode` is expected to fail.

@@ -146,11 +146,11 @@ func (c *Cluster) Drain(ctx context.Context, node string) error {
 	var stuck error
 	began := time.Now()
 	err := c.administer(ctx, changeDrain, node, func(p *picture, id NodeID) bool {
+		if why := p.whyUndrainable(id); why != "" && time.Since(began) > releaseWait {
+			stuck = fmt.Errorf("%s %w: %s, and drain it again", node, ErrStillNeeded, why)
+			return true
+		}
 		for slot, g := range p.groups {
-			if g != nil && g.Leader == id && p.mayLead(id, g) && p.member(id).Draining && time.Since(began) > releaseWait {
-				stuck = fmt.Errorf("%s %w: no other voter of shard %d has its newest apps. Give them to the other nodes, and drain it again", node, ErrStillNeeded, slot)
-				return true
-			}
 			if g == nil || g.Leader == id || g.has(id) && !p.still(slot) || slices.Contains(p.Place[slot], id) && p.hasRoom(p.Place[slot]) {
 				return false
 			}

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -8,12 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // withOneAway kills the last of three nodes and waits until it has no vote. From then on no shard may be led by its only voter.
@@ -170,4 +173,16 @@ func TestALostVoterIsRemovedBesideANewMachineWhileTheThirdIsDown(t *testing.T) {
 	require.Len(t, s.AwaitBalance().Nodes, 2)
 	s.write(3, 10)
 	s.requireAll(0, 3)
+}
+
+// K120 and K121. journal/absent-votes.md shows why going on would let one old disk lose a write.
+func TestAPairThatLosesAVoterGoesOnWithTheThirdNode(t *testing.T) {
+	s := withOneAway(t, func(*store) {})
+	s.Nodes[1].Kill()
+	s.Nodes[2].Start()
+	s.awaitProblem("have only two voters, and wait for " + s.Nodes[1].Addr)
+	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Second)
+	defer cancel()
+	err := s.put(ctx, 0)
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 }

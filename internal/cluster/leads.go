@@ -37,10 +37,13 @@ func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 			leads[g.Leader]++
 		}
 	}
-	for slot, g := range p.groups {
-		if g == nil {
-			continue
-		}
+	// Few leads move in a round, so those of the node with most go first.
+	led := slices.DeleteFunc(slices.Clone(p.groups), func(g *ledGroup) bool { return g == nil })
+	slices.SortStableFunc(led, func(a, b *ledGroup) int {
+		return cmp.Or(cmp.Compare(p.reluctance(b.Leader), p.reluctance(a.Leader)), leads[b.Leader]-leads[a.Leader])
+	})
+	for _, g := range led {
+		slot := g.Slot
 		forced, flawed := !p.mayLead(g.Leader, g), p.reluctance(g.Leader) == unfit
 		if !forced && !flawed && (slot == p.metaSlot() || !p.still(slot)) {
 			continue
@@ -143,9 +146,9 @@ func (c *Cluster) yield(ctx context.Context, group uint16) bool {
 func (c *Cluster) handOver() {
 	ctx, cancel := context.WithTimeout(c.ctx, handOverTime)
 	defer cancel()
-	for {
+	for patience := handOverSurvey; ; {
 		// A fresh survey, so that nodes which stop together do not pass leads to and fro.
-		surveyCtx, cancel := context.WithTimeout(ctx, handOverSurvey)
+		surveyCtx, cancel := context.WithTimeout(ctx, patience)
 		p := c.survey(surveyCtx, c.view.Load().layout, noBriefing)
 		cancel()
 		// A node that is too busy to answer in time can still lead.
@@ -154,6 +157,10 @@ func (c *Cluster) handOver() {
 			return NodeID(node) != c.id && c.host.Live(node) && (r == nil || !r.Stopping)
 		}
 		moves := p.planLeads(func(NodeID) bool { return false })[c.id]
+		if slices.ContainsFunc(p.Nodes, func(m member) bool { return p.reports[m.ID] == nil && stays(uint64(m.ID)) }) && patience < surveyTimeout {
+			patience = surveyTimeout // The plan would give that node's share to the others.
+			continue
+		}
 		electing := false
 		for _, s := range c.host.Statuses() {
 			slot := p.slot(s.Group)
@@ -162,7 +169,7 @@ func (c *Cluster) handOver() {
 			case s.Leader == 0:
 				electing = electing || s.Ready && len(heirs) > len(s.Voters)/2
 			case NodeID(s.Leader) == c.id && len(heirs) > 0 && !slices.ContainsFunc(moves, func(m leadMove) bool { return m.Slot == slot }):
-				moves = append(moves, leadMove{Slot: slot, To: NodeID(heirs[0])}) // Better a lagging or draining successor than an election.
+				moves = append(moves, leadMove{Slot: slot, To: NodeID(heirs[slot%len(heirs)])}) // Better a lagging or draining successor than an election.
 			}
 		}
 		c.moveLeads(ctx, moves)

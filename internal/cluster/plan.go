@@ -161,10 +161,10 @@ func oneIf(b bool) int {
 }
 
 // calm reports whether a group can afford a move: none is under way or planned,
-// and its replicas, but for the one that is to go, are up or given up on.
+// and its replicas, but for the one that is to go, are up or given up on. A lost node's copy is no use even if they are not.
 func (pl *planner) calm(slot int, going NodeID) bool {
 	return pl.still(slot) && slices.Equal(pl.place[slot], pl.Place[slot]) &&
-		!slices.ContainsFunc(pl.place[slot], func(id NodeID) bool { return id != going && !pl.up(id) && (going == 0 || !pl.dead(id) && !pl.lost(id)) })
+		(pl.lost(going) || !slices.ContainsFunc(pl.place[slot], func(id NodeID) bool { return id != going && !pl.up(id) && (going == 0 || !pl.dead(id) && !pl.lost(id)) }))
 }
 
 // candidate is the node that should take slot in place of from, or 0: of those with room, the emptiest in the zones that

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -80,4 +81,24 @@ func TestANodeThatIsDrainedOfItsShardsIsNotCountedOn(t *testing.T) {
 	}
 	require.NotContains(t, admin.Living(), s.Nodes[2].Node())
 	require.Contains(t, admin.Living(), s.Nodes[3].Node(), "no node could take its shards")
+}
+
+func TestADrainThatWaitsForADownNodeSaysSo(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 4, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Tick = 25 * time.Millisecond }})
+	s.Nodes[3].Kill()
+	err := s.Nodes[0].Release(s.Context(), s.Nodes[1].Addr)
+	require.ErrorIs(t, err, cluster.ErrStillNeeded)
+	require.ErrorContains(t, err, s.Nodes[3].Addr)
+}
+
+func TestOneOfTwoDownNodesIsRemovedAtOnce(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 5, Shards: 2, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Replicas = 5 }})
+	s.write(0, 10)
+	s.Nodes[3].Kill()
+	s.Nodes[4].Kill()
+	require.NoError(t, s.Nodes[0].Remove(s.Context(), s.Nodes[4].Addr))
+	s.write(0, 10)
+	s.requireAll(0)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -73,6 +74,7 @@ func (c *Cluster) stayInTouch() {
 	var logged time.Time
 	for c.pool != nil {
 		v := c.view.Load()
+		c.host.TellFullCores(v.active() >= version.Sixth)
 		me := v.member(c.id)
 		misplaced := me == nil || me.Addr != c.addr
 		if misplaced || c.mayHaveGrown() || !within(&c.briefed, lonelyAfter) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -35,4 +36,23 @@ func (c *Cluster) Release(ctx context.Context, node string) error {
 				"See `cluster status`, bring back, resume or add a node, and drain it again", node, ErrStillNeeded, needed)
 		}
 	}
+}
+
+// whyUndrainable says what the operator must do before a drain can end, if anything.
+func (p *picture) whyUndrainable(id NodeID) string {
+	for slot, g := range p.groups {
+		if g == nil {
+			continue
+		}
+		if g.Leader == id && p.mayLead(id, g) && p.member(id).Draining {
+			return fmt.Sprintf("no other voter of shard %d has its newest apps. Give them to the other nodes", slot)
+		}
+		place := p.Place[slot]
+		for _, away := range g.Away {
+			if away != id && slices.Contains(place, id) && slices.Contains(place, away) && !p.up(away) && !p.dead(away) && !p.lost(away) {
+				return fmt.Sprintf("its copies cannot move while %s is down. Start or remove that node", p.names(away)[0])
+			}
+		}
+	}
+	return ""
 }

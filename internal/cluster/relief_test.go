@@ -88,3 +88,14 @@ func TestAShardThatFillsAnyNodeIsLeftToWork(t *testing.T) {
 	}
 	require.LessOrEqual(t, changes, 2)
 }
+
+func TestAReturningNodeTakesLeadsFromTheNodeWithMostFirst(t *testing.T) {
+	m := newLoadedModel(t, 3)
+	for slot := range m.layout.Shards {
+		m.groups[slot].Leader = NodeID(1 + oneIf(slot >= 21))
+	}
+	p := m.picture()
+	moves := p.planLeads(p.up)
+	require.Empty(t, moves[1])
+	require.NotEmpty(t, moves[2])
+}

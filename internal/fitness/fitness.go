@@ -132,8 +132,8 @@ func (e *episode) note(now time.Time, leastRest time.Duration) {
 
 // Peer is what a live node has last told this one.
 type Peer struct {
-	Waits Waits
-	Unfit bool
+	Waits            Waits
+	Unfit, CoresFull bool
 }
 
 // Step takes this node's waits, about ten times a second. It returns the verdict, and the waits to tell the peers.
@@ -143,6 +143,9 @@ func (j *Judge) Step(now time.Time, own Waits, coresFull bool, peers []Peer) (v 
 	}
 	// While most nodes are short of CPU, any wait may be chance.
 	slack := j.Slack + max(0, usual(CPU, peers)-rules[CPU].margin/2)
+	// Late commits on full cores are load. Peers that are as full would only fall behind with it in their turn.
+	roomy := len(slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.CoresFull }))
+	crowded := coresFull && 2*roomy <= len(peers)
 	for kind := range Kinds {
 		rule := rules[kind]
 		if rule.margin > 0 {
@@ -151,7 +154,7 @@ func (j *Judge) Step(now time.Time, own Waits, coresFull bool, peers []Peer) (v 
 		if kind.isRoundTrip() && coresFull {
 			rule.margin += busyMargin
 		}
-		if usual := usual(kind, peers); usual == Unknown || own[kind] <= kind.factor()*usual+rule.margin {
+		if usual := usual(kind, peers); usual == Unknown || kind == Commits && crowded || own[kind] <= kind.factor()*usual+rule.margin {
 			j.tooLongSince[kind] = time.Time{}
 		} else if j.tooLongSince[kind] = cmp.Or(j.tooLongSince[kind], now); now.Sub(j.tooLongSince[kind]) >= rule.patience {
 			j.note(kind, now)

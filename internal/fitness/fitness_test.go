@@ -189,3 +189,15 @@ func TestADistanceThatComesAndGoesChangesTheVerdictOnce(t *testing.T) {
 	g.pass(time.Minute, Distance, none)
 	require.False(t, g.verdicts[1].Distant)
 }
+
+func TestLateCommitsOnFullCoresAreAFlawOnlyIfMostPeersHaveRoom(t *testing.T) {
+	for _, tt := range []struct{ full, peerFull, unfit bool }{{true, true, false}, {true, false, true}, {false, true, true}} {
+		var j Judge
+		var v Verdict
+		now := time.Now()
+		for i := range time.Duration(30) {
+			v, _ = j.Step(now.Add(i*100*time.Millisecond), Waits{Commits: 5 * time.Second}, tt.full, []Peer{{CoresFull: tt.peerFull}, {}})
+		}
+		require.Equal(t, tt.unfit, v.Unfit != "", "%+v", tt)
+	}
+}

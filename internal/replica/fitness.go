@@ -13,6 +13,8 @@ import (
 type fitnessGauge struct {
 	last  atomic.Pointer[judged]
 	judge fitness.Judge // belongs to checkFitness
+
+	tellsCores atomic.Bool
 }
 
 type judged struct {
@@ -22,6 +24,9 @@ type judged struct {
 
 // Fitness is this node's verdict on itself, as of the last tick. It is cheap.
 func (h *Host) Fitness() fitness.Verdict { return h.fitness.last.Load().verdict }
+
+// TellFullCores sets whether peers are told when this node's cores are full.
+func (h *Host) TellFullCores(tell bool) { h.fitness.tellsCores.Store(tell) }
 
 func (h *Host) uptime() time.Duration { return time.Since(h.opened) }
 
@@ -50,6 +55,7 @@ func (h *Host) checkFitness(cpu time.Duration) {
 	peers := h.timeLinks(&own)
 	next := new(judged)
 	next.verdict, next.told = f.judge.Step(time.Now(), own, coresFull, peers)
+	h.setFlags(flagCoresFull, coresFull && f.tellsCores.Load())
 	h.setFlags(flagUnfit, next.verdict.Unfit != "")
 	switch was, now := f.last.Swap(next).verdict, next.verdict; {
 	case now.Unfit != was.Unfit && now.Unfit != "":
@@ -69,7 +75,7 @@ func (h *Host) timeLinks(own *fitness.Waits) (peers []fitness.Peer) {
 		link, theirs := p.timer.read(h, p.live() && p.silence() < silentTicks/2)
 		if p.live() {
 			live, links = append(live, p), append(links, link)
-			peers = append(peers, fitness.Peer{Waits: theirs, Unfit: p.flags.Load()&flagUnfit != 0})
+			peers = append(peers, fitness.Peer{Waits: theirs, Unfit: p.flags.Load()&flagUnfit != 0, CoresFull: p.flags.Load()&flagCoresFull != 0})
 		}
 	})
 	// One slow link does not show at which end the fault is, and the others may be idle.

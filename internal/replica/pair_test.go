@@ -125,3 +125,31 @@ func promoteBesideASlowVoter(t *testing.T) {
 	first.start().wait(5 * silentTicks)
 	require.NotEmpty(t, first.status(0).WaitingFor)
 }
+
+// This is why Survive needs more than a partner's silence. The last restart looks like any other while the third node is away.
+func TestOutlivingAPartnerThatReturnsLetsOneOldDiskLoseAWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net := newNetwork(t)
+		machines := net.add(3)
+		survivor, silent, third := machines[0], machines[1], machines[2]
+		found(t, 1, survivor, silent)
+		net.onLeader(0, addLearner(third))
+		net.set(0, "a", []byte("old"))
+		third.shows(0, "a", "old")
+		old := survivor.disk(killed)
+
+		net.isolate(silent)
+		survivor.up().wait(4 * silentTicks)
+		heir := Heir{Node: third.up().ID(), Term: third.status(0).Term, Last: third.status(0).Last}
+		require.NoError(t, survivor.up().Survive(t.Context(), 0, silent.up().ID(), heir))
+		net.set(0, "a", []byte("new"), survivor, third)
+
+		crash(killed, survivor, third)
+		net.heal()
+		survivor.fs = old
+		survivor.start()
+		net.set(0, "b", []byte("1"), survivor, silent)
+		survivor.shows(0, "b", "1")
+		survivor.shows(0, "a", "old")
+	})
+}

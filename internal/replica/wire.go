@@ -33,12 +33,13 @@ type envelope struct {
 
 // A node's flags.
 const (
-	flagStrained = 1 << iota // backfill must yield
-	flagFull                 // it takes no new writes
-	flagStalled              // its log has stopped
-	flagBarred               // it may not lead a shard
-	flagBrim                 // it is too full even for the writes that are in a leader's log already
-	flagUnfit                // others should lead, if they can
+	flagStrained  = 1 << iota // backfill must yield
+	flagFull                  // it takes no new writes
+	flagStalled               // its log has stopped
+	flagBarred                // it may not lead a shard
+	flagBrim                  // it is too full even for the writes that are in a leader's log already
+	flagUnfit                 // others should lead, if they can
+	flagCoresFull             // from version 6 on
 
 	flagsBadDisk = flagFull | flagStalled
 )
