@@ -52,6 +52,12 @@ type Stored struct {
 
 // Judge runs the checks on a #commit or #sync. from is nil for a live event.
 func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
+	if r.Signals(w, ev) {
+		if outcome := r.judgeSignal(w, ev, from); outcome != Apply {
+			return Verdict{Outcome: outcome}
+		}
+		r.Track(w)
+	}
 	if r.ignores(w) {
 		return Verdict{Outcome: Ignore}
 	} else if ev.Kind == verify.KindCommit && ev.Rev <= r.Rev {

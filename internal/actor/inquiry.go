@@ -16,6 +16,11 @@ func (r Reply) confirms() bool { return r.Err == nil && r.Active }
 // NeedsOnlyConfirming reports whether the host's cheapest sign that nothing has changed will do.
 func (s *State) NeedsOnlyConfirming() bool { return s.Loaded() && s.isRoutine() && !s.Omitted() }
 
+// NeedsHead reports whether to ask for the commit too. Some hosts state a later revision than they have signed.
+func (s *State) NeedsHead(status Reply) bool {
+	return s.Served() && !s.Claimed && status.confirms() && status.Rev > s.Rev && status.Head == 0
+}
+
 // NeedsExportsWord reports whether to ask for the start of the export too. Only that can show whether the host serves the account.
 func (s *State) NeedsExportsWord(w World, status Reply) bool {
 	if s.Refused(w, status.Rev) {

@@ -34,7 +34,7 @@ func (r *Repo) Next(w World) Task {
 		return TellIdentity
 	case r.Served() && r.Skipped != "" && !r.Damaged:
 		return Replay // Before the inbox, whose first commit may park the repo at every try.
-	case r.Review && (!r.blocked() || r.awaitsCopy()):
+	case r.Review && (!r.blocked() || r.awaitsCopy() || r.unchosen(w) && !r.Active()):
 		return ReviewInbox
 	}
 	return Idle

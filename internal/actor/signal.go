@@ -1,20 +1,35 @@
 package actor
 
 import (
+	"slices"
+
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// TrackIfSignalled chooses a repo whose commit writes a record of the signal collection, if there
-// is one, unless the operator has removed it. The commit is not verified yet, so it only causes a fetch.
-func (r *Repo) TrackIfSignalled(w World, signal string, ev *verify.Event) {
-	if signal == "" || !r.unchosen(w) || r.Removed() {
-		return
+// A repo is chosen by a commit that writes a record of the signal collection, unless the operator has removed it.
+
+// Signals reports whether an event claims to be such a commit.
+func (r *Repo) Signals(w World, ev *verify.Event) bool {
+	return w.Signal != "" && r.unchosen(w) && !r.Removed() && ev.Kind == verify.KindCommit && writes(ev.ClaimedOps(), w.Signal)
+}
+
+func writes(ops []atp.Op, collection string) bool {
+	return slices.ContainsFunc(ops, func(op atp.Op) bool {
+		in, _ := atp.SplitPath(op.Path)
+		return in == collection && op.Action != atp.Delete
+	})
+}
+
+// judgeSignal returns Apply if the claim is true. Nothing takes a choice back.
+func (r *Repo) judgeSignal(w World, ev *verify.Event, from *Stored) Outcome {
+	switch ops, _, err := ev.Prove(); {
+	case err != nil || !writes(ops, w.Signal):
+		return Reject
+	case r.awaitKey(w):
+		return Wait
+	case r.Key == "" || ev.Verify(r.Key) != nil:
+		return r.badSignature(w, from)
 	}
-	for _, op := range ev.ClaimedOps() {
-		if collection, _ := atp.SplitPath(op.Path); collection == signal && op.Action != atp.Delete {
-			r.Track(w)
-			return
-		}
-	}
+	return Apply
 }

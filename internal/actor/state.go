@@ -158,14 +158,15 @@ type Repo struct {
 
 // World is what the shard knows beyond the repo.
 type World struct {
-	Now           Time // by the shard's clock
-	Ahead         Time // how far that is ahead of the true time
-	ListedUntil   Time // for so long, listings of the repo's host stand in for polls; set for Wake
-	DirectoryRead bool // the export has been read to its end once
-	Chosen        bool // only repos that the operator added are mirrored
-	StreamBehind  bool // the stream is replaying, so listings run ahead of it
-	Seeding       bool // another mirror offers first fetches
-	Unvetted      bool // a relay may have taken the account down unheard; set for Judge
+	Now           Time   // by the shard's clock
+	Ahead         Time   // how far that is ahead of the true time
+	ListedUntil   Time   // for so long, listings of the repo's host stand in for polls; set for Wake
+	DirectoryRead bool   // the export has been read to its end once
+	Chosen        bool   // only repos that the operator added are mirrored
+	StreamBehind  bool   // the stream is replaying, so listings run ahead of it
+	Seeding       bool   // another mirror offers first fetches
+	Unvetted      bool   // a relay may have taken the account down unheard; set for Judge
+	Signal        string // the collection whose repos are chosen; likewise
 	LastApp       uint32
 
 	ExportedUntil Time // the directory's date for the newest entry that the shard has taken

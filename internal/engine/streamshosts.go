@@ -49,7 +49,7 @@ func (n *Node) openHostStreams() {
 			uses, _, err := gather(ctx, n, n.frames.hosts.deliver, map[int][]hoststream.Frame{s: frames})
 			return uses[s], err
 		},
-		RelaysDown: func() bool { return !slices.ContainsFunc(n.streams, func(s stream) bool { return s.Status().Works() }) },
+		RelaysDown: n.relaysAreDown,
 		Stalled: func() bool {
 			for _, l := range n.leaders.Range {
 				if l.(*shard.Leader).SlowToTake() {
@@ -61,6 +61,17 @@ func (n *Node) openHostStreams() {
 		Date: n.env.Wall.Agreed,
 	})
 	n.wg.Go(func() { n.hostStreams.Run(n.ctx) })
+}
+
+// relaysAreDown reports whether none works. A source that is only a host makes up for no relay.
+func (n *Node) relaysAreDown() bool {
+	hasRelay := slices.ContainsFunc(n.env.Sources, func(s shard.Source) bool { return !s.IsHost })
+	for i, s := range n.streams {
+		if (!hasRelay || !n.env.Sources[i].IsHost) && s.Status().Works() {
+			return false
+		}
+	}
+	return true
 }
 
 // DroppedHosts returns the busiest of this node's hosts that the relays have dropped, and how many there are.

@@ -83,12 +83,14 @@ func (e *Endpoint) Read(ctx context.Context, after atp.Seq, h Handler) error {
 func RefusesCursor(err error) bool { return turnedDown(err) && !errors.Is(err, context.Canceled) }
 
 // RetryAfter returns how long to leave a server alone that has failed a connection so: what it asked for, or a while if it has no stream.
-func RetryAfter(err error) time.Duration {
+// hadStream says that it had one lately, so that a proxy may only be waiting for it to restart.
+func RetryAfter(err error, hadStream bool) time.Duration {
 	const lacksStream = 5 * time.Minute
 	r, refused := errors.AsType[*refusal](err)
 	switch {
 	case !refused:
 		return 0
+	case hadStream:
 	case r.status == http.StatusNotFound, r.status == http.StatusNotImplemented:
 		return max(r.retryAfter, lacksStream)
 	}

@@ -63,6 +63,7 @@ type Router struct {
 	heads [2]atp.Seq
 	// lastFrame is that of the eras before this one.
 	lastFrame time.Time
+	progress  progress
 }
 
 // era is a time during which frames come the same way.
@@ -116,6 +117,7 @@ func (r *Router) adjust() *era {
 	if direct {
 		r.era.src.keepAll(role == Reader)
 	}
+	r.progress.note(r.statusLocked(), time.Now(), r.time.outage/steadyShare)
 	return r.era
 }
 
@@ -188,7 +190,7 @@ func (r *Router) interrupted() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	st := r.statusLocked()
-	return (!st.Connected || st.Resuming) && time.Since(r.lastFrameLocked(st)) < r.time.outage
+	return (!st.Connected || st.Resuming) && max(time.Since(r.lastFrameLocked(st)), time.Since(r.progress.at)) < r.time.outage
 }
 
 // Tail is one shard's subscription, carried on across changes of reader. Only

@@ -23,8 +23,6 @@ const (
 
 	// The list is read again after leastRelayRest, and at most relayRestPerPage more for each of its pages: a day for 40 million accounts.
 	leastRelayRest, relayRestPerPage = 90 * time.Second, 2 * time.Second
-	// One that shows no takedowns rests for longer, since questions follow each reading.
-	leastRestIfAsked = 5 * time.Minute
 
 	firstRelayRetry = time.Second
 	maxRelayRetry   = 4 * time.Minute
@@ -144,11 +142,8 @@ func (r *relay) readTakedowns(ctx context.Context) {
 
 // rest returns at a gap, or once a reading is due without one. That is at fixed dates, so that changes of owner do not put it off.
 func (r *relay) rest(ctx context.Context) {
-	least, period := leastRestIfAsked, time.Duration(r.get().Pages)*relayRestPerPage
-	if r.get().Covered() {
-		least = leastRelayRest
-	}
-	resting, cancel := context.WithTimeout(ctx, time.Until(time.Now().Add(least).Truncate(period).Add(period)))
+	period := time.Duration(r.get().Pages) * relayRestPerPage
+	resting, cancel := context.WithTimeout(ctx, time.Until(time.Now().Add(leastRelayRest).Truncate(period).Add(period)))
 	defer cancel()
 	if !r.gap.Wait(resting) && ctx.Err() == nil {
 		r.update(func(s *RelayState) { s.Gaps++ })

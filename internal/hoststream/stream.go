@@ -117,9 +117,10 @@ func (st *stream) start(ctx context.Context) {
 func (st *stream) run(ctx context.Context) {
 	retries := backoff.NewExponentialBackOff()
 	retries.InitialInterval, retries.MaxInterval, retries.Multiplier = firstRetry, maxRetry, 3
-	for {
+	for hadStream := st.read.Seq != 0; ; {
 		began := time.Now()
 		err := st.connect(ctx)
+		hadStream = hadStream || st.look().connected
 		steady := time.Since(began) >= steadyAfter && st.look().connected
 		if steady {
 			retries.Reset()
@@ -133,7 +134,7 @@ func (st *stream) run(ctx context.Context) {
 			}
 		})
 		st.Logger.Debug("a host's stream has ended", "host", st.host, "err", err)
-		if !syncx.Sleep(ctx, max(retries.NextBackOff(), firehose.RetryAfter(err))) {
+		if !syncx.Sleep(ctx, max(retries.NextBackOff(), firehose.RetryAfter(err, hadStream))) {
 			return
 		}
 	}

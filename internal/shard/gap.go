@@ -108,6 +108,9 @@ func (l *Leader) fetchWorld() actor.World {
 			w.KeysSince = max(w.KeysSince, l.clock.start)
 		}
 	}
+	for _, s := range l.streams {
+		w.KeysSince = max(w.KeysSince, min(s.faults.ownGapAt.get(), w.Now.Add(-recentEvidence)))
+	}
 	return w
 }
 

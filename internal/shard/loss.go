@@ -9,6 +9,10 @@ import (
 // header before the cursor passes the loss, so a successor orders the sweep again if need be.
 func (l *Leader) suspectLoss() {
 	l.noteGap()
+	l.oweSweep()
+}
+
+func (l *Leader) oweSweep() {
 	l.log.Note(func(h *store.Header) {
 		h.LastID++
 		h.SweepOwed = h.LastID

@@ -35,6 +35,7 @@ type stream struct {
 	sub    atomic.Pointer[Tail]
 	// date is that of the last frame, and movedAt when the last batch was dealt.
 	date, movedAt moment
+	faults        faults
 
 	mu      sync.Mutex
 	batches []*frameBatch // not finished, or behind one that is not
@@ -66,7 +67,7 @@ func (s *stream) pump(placed func()) error {
 			return err
 		}
 		if lost || batch.Lost {
-			l.suspectLoss()
+			s.noteLoss()
 			lost, afterLoss, rewound = false, true, rewound || cursor <= 1 || batch.Through < cursor
 		}
 		if afterLoss && len(batch.Frames) > 0 {
@@ -134,6 +135,7 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 			continue
 		}
 		l.awaitExport(l.ctx)
+		gap := s.awaitOwnGap(f.At)
 		l.awaitDate(ev.Rev)
 		if i == len(batch.Frames)-1 && ev.Kind == verify.KindCommit { // It has waited least for the beat.
 			l.env.Pacer.Arrived(s.source.Origin, clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
@@ -145,7 +147,10 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 		if err := room.Acquire(l.ctx, weight); err != nil {
 			return err
 		}
-		l.send(ev.DID, message{func(r *repo) { r.take(s.source.Origin, ev, f) }, func(*entry.Ticket) {
+		l.send(ev.DID, message{func(r *repo) {
+			r.afterGap(gap, ev)
+			r.take(s.source.Origin, ev, f)
+		}, func(*entry.Ticket) {
 			room.Release(weight)
 			s.finish(b)
 		}})
@@ -200,17 +205,6 @@ func (s *stream) slow() bool {
 	return !oldest.IsZero() && time.Since(oldest) > time.Second
 }
 
-// streamBehind reports whether a commit that a listing shows may simply not
-// have had its turn yet.
-func (l *Leader) streamBehind() bool {
-	for _, s := range l.streams {
-		if sub := s.sub.Load(); sub == nil || (*sub).Behind() || s.slow() {
-			return true
-		}
-	}
-	return false
-}
-
 // take handles a live frame.
 func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 	l := r.l
@@ -228,7 +222,6 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 		if r.Served() {
 			l.env.Sightings.Relayed(r.Host, l.env.notAhead(ev.Rev))
 		}
-		r.TrackIfSignalled(w, l.env.Signal, ev)
 		r.Carried(w, relay, ev)
 		r.takeCommit(w, ev, f)
 	}

@@ -45,7 +45,11 @@ func (l *Leader) TakeFromHosts(ctx context.Context, frames []hoststream.Frame) (
 func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.Time) hoststream.Use {
 	l, w := r.l, r.l.world()
 	if w.Chosen && !r.Tracked && r.Rev == 0 || r.Removed() {
-		return hoststream.Use{}
+		signals := r.Signals(r.commitWorld(), ev)
+		if signals {
+			r.takeCommit(w, ev, firehose.Frame{Data: f.Data, At: arrived})
+		}
+		return hoststream.Use{Costly: signals}
 	}
 	isStatus, known := ev.Kind == verify.KindAccount, r.Known
 	row := actor.Claim{Active: ev.Active || !isStatus, Status: ev.Status, Rev: ev.Rev}

@@ -14,6 +14,7 @@ const vettingPatience = 2 * time.Second
 // commitWorld is the world in which the repo's commits are judged.
 func (r *repo) commitWorld() actor.World {
 	w := r.l.world()
+	w.Signal = r.l.env.Signal
 	w.Unvetted = !r.Loaded() && !r.asking && (!r.l.jobs.KnowsBans() || len(r.l.jobs.UnheardRelays(&r.State)) > 0)
 	return w
 }

@@ -70,6 +70,9 @@ type server struct {
 	hasPage              bool               // a relay answers getRepo with a web page
 	bans                 bool               // a relay bans the first host
 	omitsOwn             bool               // a relay does not list those that it has taken down
+	hangsUp              bool               // a stream ends after its first frames
+	apologizes           bool               // a stream has only an unreadable message, and ends
+	overstates           bool               // a host's getRepoStatus gives a later revision than was signed, and no head
 	listsAll             bool               // a relay lists those that are not active too
 	slowList             time.Duration      // before a listing is answered
 	says                 map[*person]string // a relay's own takedowns, or the status of a copy that was left at a host
@@ -161,8 +164,12 @@ func (v *village) stream(s *server, w http.ResponseWriter, r *http.Request) {
 	for {
 		var frames [][]byte
 		var sent chan struct{}
+		var hangsUp bool
 		v.with(func() {
-			if next >= s.forgotten {
+			hangsUp = s.hangsUp || s.apologizes
+			if s.apologizes {
+				frames, sent = [][]byte{[]byte("sorry")}, s.sent
+			} else if next >= s.forgotten {
 				frames, sent, next = s.frames[next:], s.sent, len(s.frames)
 			}
 		})
@@ -170,7 +177,12 @@ func (v *village) stream(s *server, w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		for _, frame := range frames {
-			_ = conn.WriteMessage(websocket.BinaryMessage, frame)
+			if frame != nil {
+				_ = conn.WriteMessage(websocket.BinaryMessage, frame)
+			}
+		}
+		if hangsUp {
+			return
 		}
 		select {
 		case <-sent:
@@ -333,6 +345,8 @@ func (v *village) asHost(s *server, method string, r *http.Request) (int, any) {
 		return s.evades, map[string]any{"error": "InvalidRequest"}
 	case !has:
 		return http.StatusBadRequest, map[string]any{"error": "RepoNotFound"}
+	case method == "getRepoStatus" && s.overstates:
+		return http.StatusOK, map[string]any{"did": p.DID, "rev": (p.Head().Rev + 1000).String(), "active": true}
 	case method == "getRepoStatus":
 		return http.StatusOK, row(p, status)
 	case status != "":

@@ -6,7 +6,7 @@
 
 **Cause.** The list was read only after a gap that showed, and any inactive row passed for proof that it shows takedowns.
 
-**Fix.** Time counts as a gap: 90 s, or five minutes if questions must follow, plus up to 2 s a page. Where no list is read, reviews recur likewise. Only a taken-down row, in the latest reading, is that proof.
+**Fix.** Time counts as a gap: 90 s, plus up to 2 s a page. Where no list is read, reviews recur likewise. Only a taken-down row, in the latest reading, is that proof.
 
 **Tests.** `virtual.TestNoTakedownOrLivingAccountIsLost`.
 

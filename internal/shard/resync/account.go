@@ -42,6 +42,9 @@ func (j *Job) askHost(state *actor.State) (actor.Claim, actor.Party, error) {
 		}
 	}
 	status := replyOf(j.turn.Status(j.ctx, j.did, state.Claimed))
+	if state.NeedsHead(status) {
+		status = replyOf(j.turn.Status(j.ctx, j.did, true))
+	}
 	if w := j.shard.World(); state.NeedsExportsWord(w, status) {
 		export := replyOf(j.turn.Exports(j.ctx, j.did, state.Rev))
 		export.Rev, export.Head = status.Rev, cmp.Or(status.Head, export.Head)

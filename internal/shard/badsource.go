@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/verify"
+)
+
+// The whole shard waits a little for a source that has a gap or falls behind. One that keeps doing so beside a sound relay holds up only its own frames.
+
+const (
+	// Faults less than faultMemory apart are one run.
+	faultMemory = time.Minute
+	// behindPatience is how long such a run of being behind may put repairs off.
+	behindPatience = time.Minute
+)
+
+// faults is what has lately gone wrong with a stream.
+type faults struct {
+	lostAt, lostAgainAt   moment
+	ownGapAt              moment // the last gap that the shard did not share
+	behindSince, behindAt moment
+}
+
+func (s *stream) hasSoundPeer() bool {
+	now := s.l.clock.now()
+	return slices.ContainsFunc(s.l.streams, func(other *stream) bool {
+		sub := other.sub.Load()
+		return other != s && !other.source.IsHost && other.faults.lostAgainAt.get().Add(faultMemory) <= now && sub != nil && (*sub).Current()
+	})
+}
+
+func (s *stream) noteLoss() {
+	l, f, now := s.l, &s.faults, s.l.clock.now()
+	again := now < f.lostAt.get().Add(faultMemory)
+	if f.lostAt.set(now); again {
+		f.lostAgainAt.set(now)
+	}
+	if !again || !s.hasSoundPeer() {
+		l.suspectLoss()
+		return
+	}
+	f.ownGapAt.set(now)
+	l.log.Note(func(h *store.Header) { h.GapAt, h.Clock = max(h.GapAt, now), max(h.Clock, now) }) // A successor shares it.
+	l.oweSweep()
+}
+
+// awaitOwnGap gives the export, or a sound relay's copy of a frame, a moment to spare the frame a lookup. It returns the gap.
+func (s *stream) awaitOwnGap(arrived time.Time) actor.Time {
+	l, gap := s.l, s.faults.ownGapAt.get()
+	for l.directory.vouchedUntil.get() < gap && l.clock.now() < gap.Add(entryWait) && time.Since(arrived) < entryWait {
+		if l.wantExport(gap); !syncx.Sleep(l.ctx, gapPoll) {
+			break
+		}
+		l.directory.heldUntil.Store(new(time.Now()))
+	}
+	return gap
+}
+
+func (r *repo) afterGap(gap actor.Time, ev *verify.Event) {
+	if gap != 0 && ev.Rev > r.Rev {
+		r.AfterGap(r.l.world(), gap)
+	}
+}
+
+// streamBehind reports whether a commit that a listing shows may simply not
+// have had its turn yet.
+func (l *Leader) streamBehind() (behind bool) {
+	for _, s := range l.streams {
+		behind = s.isAwaited() || behind
+	}
+	return behind
+}
+
+func (s *stream) isAwaited() bool {
+	if sub := s.sub.Load(); sub != nil && !(*sub).Behind() && !s.slow() {
+		return false
+	}
+	f, now := &s.faults, s.l.clock.now()
+	if f.behindAt.get().Add(faultMemory) <= now {
+		f.behindSince.set(now)
+	}
+	f.behindAt.set(now)
+	return now < f.behindSince.get().Add(behindPatience) || !s.hasSoundPeer()
+}
