@@ -78,9 +78,9 @@ type reader struct {
 	stream stream
 	earlier
 
-	more, atEnd       bool // as the last poll showed
-	polledAt, heardAt time.Time
-	workedAt          time.Time
+	more, atEnd, pastEnd bool // as the last poll showed
+	polledAt, heardAt    time.Time
+	workedAt             time.Time
 }
 
 func (rd *reader) run(ctx context.Context, pages chan<- rawPage) error {
@@ -111,7 +111,7 @@ func (rd *reader) run(ctx context.Context, pages chan<- rawPage) error {
 // next waits for a page. New entries come first, since older ones count only once the end has been seen.
 func (rd *reader) next(ctx context.Context) (rawPage, error) {
 	for {
-		if rd.atEnd {
+		if rd.atEnd || rd.pastEnd {
 			rd.openStream(ctx)
 			if page, ok := rd.streamed(); ok {
 				return page, nil
@@ -137,7 +137,7 @@ func (rd *reader) pollAt() time.Time {
 		return time.Time{}
 	case rd.atEnd && rd.hurried.Load():
 		return rd.polledAt.Add(rd.poll / 4)
-	case !rd.atEnd || rd.Below == 0 && !rd.stream.isOpen():
+	case !rd.atEnd || rd.Below == 0 && !rd.stream.isOpen() || rd.stream.leftToPolls > rd.Seq:
 		return rd.polledAt.Add(rd.poll)
 	}
 	return rd.polledAt.Add(min(rd.heardAt.Sub(rd.polledAt)+quietPolls*rd.poll, busyPolls*rd.poll))
@@ -157,6 +157,8 @@ func (rd *reader) pollEnd(ctx context.Context) (page rawPage, err error) {
 		return page, err
 	}
 	rd.atEnd, rd.polledAt, rd.heardAt = page.CaughtUp, time.Now(), time.Now()
+	rd.pastEnd = rd.emptyPolls > 0
+	rd.checkNumbering()
 	if page.CaughtUp {
 		page.Newest = lines[len(lines)-1].made()
 	}

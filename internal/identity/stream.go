@@ -24,6 +24,8 @@ type stream struct {
 	reading sync.WaitGroup
 	joined  atomic.Bool // it has repeated our last entry, so it has our numbering and left nothing out
 	openAt  time.Time
+	// leftToPolls is the last entry that it has brought in vain.
+	leftToPolls int64
 }
 
 func (s *stream) isOpen() bool { return s.lines != nil && s.joined.Load() }
@@ -32,7 +34,7 @@ func (s *stream) close() {
 	if s.lines != nil {
 		s.stop()
 		s.reading.Wait()
-		s.lines = nil
+		s.lines, s.leftToPolls = nil, 0
 	}
 }
 
@@ -91,8 +93,10 @@ func (rd *reader) streamed() (page rawPage, ok bool) {
 		case l, open := <-s.lines:
 			if !open {
 				rd.endStream()
-			} else if l.Seq > rd.Seq {
+			} else if l.Seq == rd.Seq+int64(len(lines))+1 {
 				lines = append(lines, l)
+			} else {
+				s.leftToPolls = l.Seq // Only a poll can show that no entry has the numbers between.
 			}
 		default:
 			waiting = false
@@ -104,6 +108,17 @@ func (rd *reader) streamed() (page rawPage, ok bool) {
 	page, _, _ = rd.advance(lines, true) // They are in order.
 	page.CaughtUp, rd.heardAt = len(lines) < pageLines, time.Now()
 	return page, true
+}
+
+// checkNumbering follows a poll. One that lacks our last entry is only behind if a new connection to the stream still has that.
+func (rd *reader) checkNumbering() {
+	switch s := &rd.stream; {
+	case rd.emptyPolls == maxEmptyPolls/2:
+		s.close()
+		s.openAt = time.Time{}
+	case rd.emptyPolls > maxEmptyPolls/2 && s.isOpen():
+		rd.emptyPolls = 0
+	}
 }
 
 func (rd *reader) endStream() {
