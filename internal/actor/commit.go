@@ -97,7 +97,9 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 	if r.blocked() {
 		if r.Active() {
 			r.Review = true
-		} else if r.noteContinued(ev, c); r.Said != "" {
+		} else if r.noteContinued(ev, c); r.Takedowns.stand() {
+			r.checkSparingly(w) // Other relays go on carrying its commits.
+		} else if r.Said != "" {
 			r.Check = true // A fresh commit suggests that the account is back.
 		}
 		return Verdict{Outcome: Wait}
@@ -227,15 +229,21 @@ func (r *Repo) hintBusy(w World, rev atp.Rev) {
 	if r.discover(w); r.Origin != Unresolved {
 		r.suspectMove(w)
 	}
-	if r.Said != "" && !r.Check {
-		// The account may be back. Anybody can send such an event, so the checks are spaced.
-		r.Check, r.CheckAt = true, max(r.DisputedAt.Add(disputeEvery), w.Now)
-		r.DisputedAt = r.CheckAt
+	if r.Said != "" {
+		r.checkSparingly(w) // Anybody can send such an event.
 	}
 	if r.Class > Hot {
 		r.Class = min(r.Class, Backfill) - 1
 	}
 	r.noteUnverified(w, rev)
+}
+
+// checkSparingly takes a weak sign that a hidden account is back.
+func (r *Repo) checkSparingly(w World) {
+	if !r.Check {
+		r.Check, r.CheckAt = true, max(r.DisputedAt.Add(disputeEvery), w.Now)
+		r.DisputedAt = r.CheckAt
+	}
 }
 
 // noteUnverified takes a sign that a repo is still committing during a backoff.

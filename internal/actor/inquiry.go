@@ -18,7 +18,7 @@ func (s *State) NeedsOnlyConfirming() bool { return s.Loaded() && s.isRoutine() 
 
 // NeedsHead reports whether to ask for the commit too. Some hosts state a later revision than they have signed.
 func (s *State) NeedsHead(status Reply) bool {
-	return s.Served() && !s.Claimed && status.confirms() && status.Rev > s.Rev && status.Head == 0
+	return s.Loaded() && !s.Claimed && status.confirms() && status.Rev > s.Rev && status.Head == 0
 }
 
 // NeedsExportsWord reports whether to ask for the start of the export too. Only that can show whether the host serves the account.

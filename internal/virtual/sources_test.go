@@ -121,6 +121,9 @@ func badSourceStories() []story {
 		m.choose(m.people[0])
 		m.hosts[0].overstates, m.hosts[0].fails["listRepos"] = true, http.StatusNotImplemented
 		m.load()
+		m.with(func() { m.setStatus(m.people[0], "deactivated") })
+		m.converge()
+		m.with(func() { m.setStatus(m.people[0], "") })
 		for range 30 {
 			time.Sleep(30 * time.Second)
 			require.NoError(m.t, m.wrongs())
