@@ -83,3 +83,32 @@ func TestARestoreJudgesItsListByTheBackup(t *testing.T) {
 	w.start(func(c *Config) { c.Dir = dir })
 	require.Zero(t, w.excluded())
 }
+
+func TestAStandingListUndoesNoLiftingInAnOlderBackup(t *testing.T) {
+	w := newWorld(t, small(25, 3), quiet, withoutPlaces)
+	ctx, standing := t.Context(), query.Exclusions{Untracked: []string{w.net.Repo(0).DID()}}
+	w.start(func(c *Config) { c.Exclusions = standing })
+	require.NoError(t, w.node.Track(ctx, standing.Untracked))
+	var file bytes.Buffer
+	require.NoError(t, w.node.Backups().Write(ctx, &file, nil))
+	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file}
+	require.NoError(t, Restore(ctx, restored))
+	w.start(func(c *Config) { c.Dir = restored.Dir })
+	require.Zero(t, w.excluded())
+}
+
+func TestALiftingThatIsMergedDuringAnErasureFollowsIt(t *testing.T) {
+	w := newWorld(t, small(26, 3), quiet, func(c *Config) { c.LogLimits.Grace = time.Millisecond })
+	w.converge()
+	ctx, did := t.Context(), w.net.Repo(0).DID()
+	w.follower("behind").catchUp() // The erasure waits for it.
+	require.NoError(t, w.node.Erase(ctx, []string{did}))
+	later := w.placedOrders().Orders[0].Place + 1
+	liftings := []orders.Order{{Status: orders.Unerased, Name: did, Place: later}, {Status: orders.Tracked, Name: did, Place: later}}
+	require.NoError(t, w.node.mergeList(ctx, query.Exclusions{Orders: liftings}))
+	require.Equal(t, []string{did}, w.excluded().Erased)
+	require.NoError(t, w.node.HurryErasures(ctx, []string{did}))
+	w.awaitRepo(did, func(info query.RepoInfo) bool { return info.Loaded && info.Status == "" })
+	w.converge()
+	w.audit()
+}

@@ -32,6 +32,9 @@ func (n *Node) exclusionsFor(ctx context.Context, order Recovery, needed bool) (
 			"give the latest list with --exclusions, or --no-exclusions if it has lost none", cluster.ErrRefused), err)
 	}
 	named, invalid := checkList(query.Exclusions(list), n.hosts.FullName)
+	if lifted := orders.SetOf(named.Orders).Check(named.Lines(orders.Unplaced)); lifted != nil { // Before any shard is closed.
+		invalid = fmt.Errorf("%w: %w", cluster.ErrRefused, lifted)
+	}
 	return query.Exclusions(named), errors.Join(err, invalid)
 }
 

@@ -37,7 +37,7 @@ func TestARestoredMirrorTakesTheListThatItsBackupSaysItHas(t *testing.T) {
 	require.NoError(t, w.node.Unhide(ctx, list.Blocked))
 	var file bytes.Buffer
 	require.NoError(t, w.node.Backups().Write(ctx, &file, nil))
-	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file}
+	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file, Exclusions: list}
 	require.NoError(t, Restore(ctx, restored))
 
 	w.start(func(c *Config) { c.Dir = restored.Dir })

@@ -60,7 +60,7 @@ func (s *Service) TakeLists(ctx context.Context) error {
 		if err := s.cfg.WaitWhile(ctx, s.cfg.Cluster.AwaitsList); err != nil {
 			return err
 		}
-		return s.excludeOnce(ctx, s.cfg.Exclusions, false)
+		return s.excludeOnce(ctx, s.cfg.Exclusions, anyStart)
 	} else if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (s *Service) TakeLists(ctx context.Context) error {
 		return err
 	} else if err := s.cfg.Cluster.ListTaken(ctx); err != nil {
 		return err
-	} else if err := s.excludeOnce(ctx, s.cfg.Exclusions, true); err != nil {
+	} else if err := s.excludeOnce(ctx, s.cfg.Exclusions, startAfterRestore); err != nil {
 		return err
 	}
 	return s.cfg.FS.Remove(path)
@@ -90,7 +90,7 @@ func (s *Service) takeRestoresList(ctx context.Context, list query.Exclusions) e
 		s.cfg.Logger.Info("taking the list of exclusions that the restore has left; nothing is served until every shard has it", "entries", list.Len())
 		err = s.cfg.MergeList(ctx, list)
 	} else {
-		err = s.excludeOnce(ctx, list, true)
+		err = s.excludeOnce(ctx, list, givenToRestore)
 	}
 	if err != nil {
 		return err

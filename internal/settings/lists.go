@@ -32,9 +32,18 @@ func Taken(list query.Exclusions, cluster string) orders.Order {
 	return store.TakenList(digestOf(list, cluster))
 }
 
+// occasion is why a node takes a list.
+type occasion int
+
+const (
+	anyStart occasion = iota
+	startAfterRestore
+	givenToRestore
+)
+
 // excludeOnce takes the list that the node was started with, unless the cluster has. So a
 // restart needs no other node, and does not bring back an order that has been lifted since.
-func (s *Service) excludeOnce(ctx context.Context, list query.Exclusions, justRestored bool) error {
+func (s *Service) excludeOnce(ctx context.Context, list query.Exclusions, why occasion) error {
 	plain, restored := query.Exclusions(orders.List(list).WithoutPlaces()), ""
 	if plain.Len() == 0 {
 		return nil
@@ -56,10 +65,13 @@ func (s *Service) excludeOnce(ctx context.Context, list query.Exclusions, justRe
 	} else if taken, err := s.hasTaken(ctx, marks...); taken || err != nil {
 		return err
 	}
-	if first.List == digestOf(plain, "") && !justRestored {
+	switch inBackup := first.List == digestOf(plain, ""); {
+	case inBackup && why == anyStart:
 		err = s.checkInForce(ctx, plain)
-	} else if err = s.cfg.Exclude(ctx, list); errors.Is(err, orders.ErrLifted) {
-		err = s.excludeAgain(ctx, list, err)
+	case inBackup && why == startAfterRestore:
+		err = s.excludeUnlessEverywhere(ctx, list, first.List, digest)
+	default:
+		err = s.exclude(ctx, list)
 	}
 	if err != nil {
 		return fmt.Errorf("the list of exclusions: %w", err)
@@ -85,8 +97,22 @@ func (s *Service) hasTaken(ctx context.Context, marks ...orders.Order) (bool, er
 	return len(slices.Concat(known...)) > 0, err
 }
 
-// excludeAgain upholds the refusal of a list that contradicts liftings, unless the mirror had taken it before them. The rest of it then holds.
-func (s *Service) excludeAgain(ctx context.Context, list query.Exclusions, refusal error) error {
+// excludeUnlessEverywhere does nothing if each shard had taken the list when it was backed up. What it lacks of it was then lifted.
+// The digests are the backup's and this cluster's, which another node may be spreading.
+func (s *Service) excludeUnlessEverywhere(ctx context.Context, list query.Exclusions, digests ...uint64) error {
+	all, err := s.read.CallAll(ctx, none{})
+	if err != nil || !slices.ContainsFunc(all, func(has shard.Settings) bool { return !slices.Contains(digests, has.List) }) {
+		return err
+	}
+	return s.exclude(ctx, list)
+}
+
+// exclude refuses a list that contradicts liftings, unless the mirror had taken it before them. The rest of it then holds.
+func (s *Service) exclude(ctx context.Context, list query.Exclusions) error {
+	refusal := s.cfg.Exclude(ctx, list)
+	if !errors.Is(refusal, orders.ErrLifted) {
+		return refusal
+	}
 	if taken, err := s.hasTaken(ctx, Taken(list, "")); !taken || err != nil {
 		return cmp.Or(err, refusal)
 	}
