@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func (w *world) excluded() query.Exclusions {
@@ -111,4 +113,26 @@ func TestALiftingThatIsMergedDuringAnErasureFollowsIt(t *testing.T) {
 	w.awaitRepo(did, func(info query.RepoInfo) bool { return info.Loaded && info.Status == "" })
 	w.converge()
 	w.audit()
+}
+
+func TestAChangedListUndoesNoLiftingFromBeforeOrdersHadPlaces(t *testing.T) {
+	w := newWorld(t, small(27, 3), quiet, withoutPlaces)
+	lifted := []string{w.net.Repo(0).DID()}
+	w.start(func(c *Config) { c.Exclusions.Untracked = lifted })
+	require.NoError(t, w.node.Track(t.Context(), lifted))
+	w.start(func(c *Config) { c.Exclusions.Blocked = []string{w.net.Repo(1).DID()} })
+	untracked := w.excluded().Untracked
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, untracked) })
+}
+
+func TestARestoreRefusesAnExportThatIsOlderThanItsBackup(t *testing.T) {
+	w := newWorld(t, small(28, 3), quiet)
+	ctx := t.Context()
+	require.NoError(t, w.node.Hide(ctx, []string{w.net.Repo(0).DID()}))
+	stale := w.placedOrders()
+	require.NoError(t, w.node.Hide(ctx, []string{w.net.Repo(1).DID()}))
+	var file bytes.Buffer
+	require.NoError(t, w.node.Backups().Write(ctx, &file, nil))
+	err := Restore(ctx, Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file, Exclusions: stale, DemandsExclusions: true})
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
 }
