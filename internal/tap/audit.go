@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -37,6 +38,7 @@ type shardState struct {
 	Holder         store.Connection // of the consumer; zero if there is none, or it is being dropped
 	Erasures       uint32
 	Head, SetAside uint64
+	Lapsed         bool // the saved ack
 }
 
 func readShardState(v store.View, _ struct{}) (shardState, error) {
@@ -47,8 +49,9 @@ func readShardState(v store.View, _ struct{}) (shardState, error) {
 	state := shardState{Erasures: header.Erasures, Head: header.Changes.Head, SetAside: header.Changes.SetAside}
 	consumers, err := v.Consumers()
 	for _, c := range consumers {
-		if c.Name == Consumer && c.Dropped == 0 {
+		if c.Name == Consumer && c.Dropped == 0 && err == nil {
 			state.Holder = c.Holder
+			state.Lapsed, err = changelog.AckHasLapsed(v, header.Changes, c)
 		}
 	}
 	return state, err
@@ -125,6 +128,8 @@ func (s *Service) audit(h *hub, shard int) {
 			h.stop(errEarlierHome)
 		case held.Opened != 0 && state.Holder != held:
 			h.stop(errNotHeld)
+		case held.Opened != 0 && state.Lapsed: // An operator who sees that empties the app, which must then get nothing until the drop.
+			h.stop(changelog.ErrLapsed)
 		case state.Erasures <= own.rid.Load() && state.SetAside <= own.setAside:
 		case syncx.Sleep(h.ctx, erasurePatience) && own.acked.Load() >= state.Head:
 			own.ridOf(state)

@@ -35,8 +35,9 @@ type hub struct {
 	leases sync.Map
 
 	// home is the shard whose leader runs it: the first that answers.
-	home   int
-	shards []auditedShard
+	home      int
+	shards    []auditedShard
+	inherited []legacy // by shard
 }
 
 type lease struct {
@@ -80,6 +81,7 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 		reader := feed.Read(sub, func(_ int, items []changelog.Item) ([]changelog.Item, error) { return items, nil }, shard)
 		r := &renderer{shard: shard, shards: len(h.places), filter: s.cfg.Collections, handles: s.handles, shift: s.node.SlotShift()}
 		left := last.legacy(shard)
+		h.inherited = append(h.inherited, left)
 		filling.Go(func() { h.stop(s.fill(h, reader, r, left)) })
 		filling.Go(func() { s.audit(h, shard) })
 	}
@@ -98,12 +100,23 @@ type legacy struct {
 	handled *handled
 }
 
+// rereads reports whether a hub has stopped only so that the logs are read again.
+func rereads(cause error) bool {
+	return errors.Is(cause, errShedEventsDue) || errors.Is(cause, errErased) || errors.Is(cause, changelog.ErrInterrupted)
+}
+
 func (h *hub) legacy(shard int) legacy {
-	if h == nil || !errors.Is(context.Cause(h.ctx), errShedEventsDue) {
+	if h == nil || !rereads(context.Cause(h.ctx)) {
 		return legacy{}
 	}
-	own, _ := h.sub.Connection(shard)
-	return legacy{own, h.queue.handled(shard)}
+	own, former := h.sub.Connection(shard)
+	inherited := h.inherited[shard]
+	if own.Opened == 0 {
+		return inherited
+	} else if former != inherited.of {
+		inherited = legacy{}
+	}
+	return legacy{own, h.queue.handled(shard).after(inherited.handled)}
 }
 
 // checkKept refuses a filter that asks for what the mirror does not keep now.

@@ -14,11 +14,43 @@ const (
 	retryJitter  = 0.1
 )
 
+// A repo earns its share of the requests: one more for each success, and half as many after a failure.
+const (
+	firstShare   = 4
+	largestShare = postsAtOnce / 2
+	// hangingShare is for all those repos together whose last request took hangingAfter or longer to fail.
+	hangingShare = postsAtOnce / 2
+	hangingAfter = time.Second
+)
+
 // delivery is an event on its way to a webhook.
 type delivery struct {
 	id    uint64
 	event []byte
 	waits backoff.ExponentialBackOff
+	lane  *lane
+	class class // that it was taken as
+}
+
+// class is a list of lanes. Live events go first. The others take turns, so that none shuts another out.
+type class int
+
+const (
+	live class = iota
+	history
+	retrying
+	hanging
+	classes
+)
+
+// lane has one repo's deliveries, from their taking off the queue until their acks.
+type lane struct {
+	did            string
+	fresh, retries []*delivery
+	inHand         int
+	open, share    int // requests
+	live, hangs    bool
+	listed         bool
 }
 
 // outbox hands out a queue's events one at a time, and again after each failure. The queue's lock guards it.
@@ -28,12 +60,17 @@ type outbox struct {
 	// inHand has each event from its taking until its ack. The queue offers a late one again, and a second
 	// request for it could reach the app after the repo's next event.
 	inHand map[uint64]bool
-	// Live events go first. The others take turns, so that neither a backfill nor a repo that always fails shuts the other out.
-	live, history, retries []*delivery
-	retriesTurn            bool
+	lanes  map[string]*lane
+	// heldBack has the repos for which an earlier hub has a request open.
+	heldBack map[string]bool
+	lists    [classes][]*lane // of those that may make a request
+	open     [classes]int
+	turn     class
 }
 
-func newOutbox(q *queue) *outbox { return &outbox{queue: q, inHand: map[uint64]bool{}} }
+func newOutbox(q *queue) *outbox {
+	return &outbox{queue: q, client: client{workingOn: map[string]bool{}}, inHand: map[uint64]bool{}, lanes: map[string]*lane{}}
+}
 
 // take waits for an event, or returns nil once the outbox is closed.
 func (o *outbox) take() *delivery {
@@ -43,7 +80,7 @@ func (o *outbox) take() *delivery {
 		if d := o.nextLocked(); d == nil {
 			o.work.Wait()
 		} else if r, _ := o.unackedLocked(d.id); r == nil {
-			delete(o.inHand, d.id) // It has been shed.
+			o.forgetLocked(d) // It has been shed.
 		} else {
 			o.work.Signal() // A run wakes one taker, however many events it has.
 			return d
@@ -53,22 +90,64 @@ func (o *outbox) take() *delivery {
 }
 
 func (o *outbox) nextLocked() *delivery {
-	o.refillLocked(&o.live, &o.urgent)
-	if len(o.live) > 0 {
-		return pop(&o.live)
+	d := o.nextOfLocked(live)
+	for range classes - history {
+		if d == nil {
+			o.turn = o.turn%(classes-history) + history
+			d = o.nextOfLocked(o.turn)
+		}
 	}
-	o.refillLocked(&o.history, &o.bulk)
-	switch o.retriesTurn = !o.retriesTurn; {
-	case len(o.retries) > 0 && (o.retriesTurn || len(o.history) == 0):
-		return pop(&o.retries)
-	case len(o.history) > 0:
-		return pop(&o.history)
+	return d
+}
+
+func (o *outbox) nextOfLocked(c class) *delivery {
+	for o.refillLocked(c); len(o.lists[c]) > 0 && (c != hanging || o.open[c] < hangingShare); o.refillLocked(c) {
+		l := pop(&o.lists[c])
+		if l.listed = false; !o.mayPostLocked(l) || l.class() != c {
+			o.listLocked(l)
+			continue
+		}
+		from := &l.fresh
+		if len(l.fresh) == 0 {
+			from = &l.retries
+		}
+		d := pop(from)
+		d.class = c
+		l.open++
+		o.open[c]++
+		o.listLocked(l)
+		return d
 	}
 	return nil
 }
 
-func (o *outbox) refillLocked(to *[]*delivery, from *[]*run) {
-	for len(*to) == 0 && len(*from) > 0 {
+func (l *lane) class() class {
+	switch {
+	case l.hangs:
+		return hanging
+	case len(l.fresh) == 0:
+		return retrying
+	case l.live:
+		return live
+	}
+	return history
+}
+
+func (o *outbox) mayPostLocked(l *lane) bool {
+	return len(l.fresh)+len(l.retries) > 0 && l.open < l.share && !o.heldBack[l.did]
+}
+
+func (o *outbox) listLocked(l *lane) {
+	if c := l.class(); !l.listed && o.mayPostLocked(l) {
+		l.listed, o.lists[c] = true, append(o.lists[c], l)
+		o.work.Signal()
+	}
+}
+
+// refillLocked takes runs off the queue until a class has a lane.
+func (o *outbox) refillLocked(c class) {
+	from := [classes]*[]*run{live: &o.urgent, history: &o.bulk}[c]
+	for from != nil && len(o.lists[c]) == 0 && len(*from) > 0 {
 		r := pop(from)
 		if r.state != ready {
 			continue
@@ -76,26 +155,74 @@ func (o *outbox) refillLocked(to *[]*delivery, from *[]*run) {
 		o.sendLocked(r, &o.client, o.now())
 		for _, frame := range r.events {
 			if id := frameID(frame); frame != nil && !o.inHand[id] {
-				o.inHand[id] = true
-				*to = append(*to, &delivery{id, frameEvent(frame), backoff.ExponentialBackOff{
-					InitialInterval: firstRetry, MaxInterval: slowestRetry, Multiplier: 2, RandomizationFactor: retryJitter,
-				}})
+				o.addLocked(r, id, frameEvent(frame))
 			}
 		}
 	}
 }
 
-func (o *outbox) ack(d *delivery) {
-	o.queue.ack([]uint64{d.id})
-	o.locked(func() { delete(o.inHand, d.id) })
+func (o *outbox) addLocked(r *run, id uint64, event []byte) {
+	l := o.lanes[r.did]
+	if l == nil {
+		l = &lane{did: r.did, share: firstShare}
+		o.lanes[r.did] = l
+	}
+	o.inHand[id], l.inHand, l.live = true, l.inHand+1, r.urgent
+	l.fresh = append(l.fresh, &delivery{id: id, event: event, lane: l, waits: backoff.ExponentialBackOff{
+		InitialInterval: firstRetry, MaxInterval: slowestRetry, Multiplier: 2, RandomizationFactor: retryJitter,
+	}})
+	o.listLocked(l)
 }
 
-func (o *outbox) retry(d *delivery) {
-	d.event = bytes.Clone(d.event) // It would hold its whole run's memory.
-	time.AfterFunc(d.waits.NextBackOff(), func() {
-		o.locked(func() { o.retries = append(o.retries, d) })
-		o.work.Signal()
+// endLocked ends a delivery's request.
+func (o *outbox) endLocked(d *delivery) {
+	d.lane.open--
+	o.open[d.class]--
+	o.listLocked(d.lane)
+}
+
+func (o *outbox) forgetLocked(d *delivery) {
+	o.endLocked(d)
+	delete(o.inHand, d.id)
+	if d.lane.inHand--; d.lane.inHand == 0 {
+		delete(o.lanes, d.lane.did)
+	}
+}
+
+func (o *outbox) ack(d *delivery) {
+	o.queue.ack([]uint64{d.id})
+	o.locked(func() {
+		d.lane.share, d.lane.hangs, o.client.workingOn[d.lane.did] = min(d.lane.share+1, largestShare), false, true
+		o.forgetLocked(d)
 	})
+}
+
+// retry takes back a delivery whose request took so long to fail.
+func (o *outbox) retry(d *delivery, took time.Duration) {
+	d.event = bytes.Clone(d.event) // It would hold its whole run's memory.
+	o.locked(func() {
+		d.lane.share, d.lane.hangs = max(d.lane.share/2, 1), took >= hangingAfter
+		o.endLocked(d)
+	})
+	time.AfterFunc(d.waits.NextBackOff(), func() {
+		o.locked(func() {
+			d.lane.retries = append(d.lane.retries, d)
+			o.listLocked(d.lane)
+		})
+	})
+}
+
+// holdBack names all the repos that must wait from now on.
+func (o *outbox) holdBack(dids map[string]bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	before := o.heldBack
+	o.heldBack = dids
+	for did := range before {
+		if l := o.lanes[did]; l != nil {
+			o.listLocked(l)
+		}
+	}
 }
 
 func (o *outbox) close() { o.leave(&o.client) }

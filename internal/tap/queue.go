@@ -39,6 +39,7 @@ type run struct {
 	resume   uint64 // the slot of the item that it comes from
 	change   uint64 // where its change began
 	first    uint64 // the slot of events[0]
+	at       uint64 // its position in the log
 	group    uint64 // runs with the same group may be in flight together
 	urgent   bool   // it goes before backfill
 	identity bool
@@ -66,11 +67,13 @@ type client struct {
 	written atomic.Uint64
 	// workingAt is the lowest end of the runs that have had an ack from it since the last sweep, or 0.
 	workingAt uint64
+	// workingOn has the repos of which a webhook has acked an event since then.
+	workingOn map[string]bool
 }
 
 // hasYetToReach reports whether a run is still on its way to the client, or waits there behind events that are being acked.
 func (c *client) hasYetToReach(r *run) bool {
-	return c.reports && c.written.Load() < r.end || c.workingAt != 0 && c.workingAt <= r.end
+	return c.reports && c.written.Load() < r.end || c.workingAt != 0 && c.workingAt <= r.end || c.workingOn[r.did]
 }
 
 // repoQueue keeps one repo's events in order. It exists while any is in flight.
@@ -79,8 +82,8 @@ type repoQueue struct {
 	group    uint64
 	open     int // runs of group that are ready or sent
 	waiting  []*run
-	shed     bool   // its later runs are dropped, for as long as the queue lasts
-	shedFrom uint64 // the first slot of those
+	shed     bool  // its later runs are dropped, for as long as the queue lasts
+	shedFrom point // the first of those
 }
 
 // window is the part of one shard's log that is in memory.
@@ -88,7 +91,7 @@ type window struct {
 	runs        []*run // by slot; those that are done stay until the next sweep
 	end         uint64 // the slot after them
 	shedFrom    uint64 // the slot of the first item with a run that was shed, or 0
-	beyond      uint64 // is above the slot of every event that it has had
+	beyond      point  // is above the slot of every event that it has had, at the position of the last
 	ready, held int    // bytes
 	room        sync.Cond
 
@@ -153,9 +156,11 @@ func (q *queue) add(shard int, p page) []uncheckedHandle {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	w := &q.windows[shard]
-	w.beyond = cmp.Or(p.beyond(), w.beyond)
+	if len(p.runs) > 0 {
+		w.beyond = point{p.beyond(), p.runs[len(p.runs)-1].at}
+	}
 	if p.handled != nil {
-		w.repeating = w.beyond < p.handled.before
+		w.repeating = p.handled.readings[0].exceeds(w.beyond)
 		p.handled.leaveOut(&p)
 	}
 	w.runs, w.end = append(w.runs, p.runs...), p.end
@@ -386,6 +391,7 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 	}
 	for _, c := range q.working {
 		c.workingAt = 0
+		clear(c.workingOn)
 	}
 	q.working = nil
 	return acked, late

@@ -33,6 +33,7 @@ type renderer struct {
 	shift         uint64 // is added to each slot
 
 	item   uint64 // the slot of the item in hand
+	at     uint64 // its position in the log
 	change uint64 // where the change under way began, or 0 between changes
 	json   []byte // the event being written
 	frames []byte // the run being written
@@ -71,7 +72,7 @@ func (r *renderer) render(items []changelog.Item) (out page, err error) {
 			return page{}, err
 		}
 		base, opens := item.Slot+item.Shift+r.shift, r.change == 0
-		if r.item = item.Slot; opens {
+		if r.item, r.at = item.Slot, item.At; opens {
 			r.change = base
 		}
 		hasRecords := part.Kind == app.Commit || part.Kind == app.Snapshot
@@ -191,7 +192,7 @@ func (r *renderer) close(event []byte) {
 
 // take makes a run of the events written since the last.
 func (r *renderer) take(part *changelog.Part, first, group uint64, urgent bool) *run {
-	out := &run{did: part.DID, shard: r.shard, resume: r.item, change: r.change, first: first, group: group, urgent: urgent, size: len(r.frames)}
+	out := &run{did: part.DID, shard: r.shard, resume: r.item, at: r.at, change: r.change, first: first, group: group, urgent: urgent, size: len(r.frames)}
 	frames, start := append([]byte(nil), r.frames...), 0
 	out.events = make([][]byte, len(r.ends))
 	for i, end := range r.ends {

@@ -46,6 +46,7 @@ type Service struct {
 	events  *rpc.Stream[uint64]
 	ack     *rpc.Method[ackRequest, ackReply]
 	look    *rpc.Method[struct{}, shardState]
+	askOpen *rpc.NodeMethod[openQuestion, []string]
 
 	starting syncx.LongMutex
 	closed   bool
@@ -53,13 +54,14 @@ type Service struct {
 	// recent has each hub of this node whose events may still be on their way to a client.
 	recent sync.Map
 
+	requests    *openRequests
 	stopWebhook func() // nil without one
 }
 
 // New returns a service. Pass its Register to the engine's configuration.
 func New(cfg Config) *Service {
 	cfg.AckTimeout, cfg.Logger = cmp.Or(cfg.AckTimeout, defaultAckTimeout), cmp.Or(cfg.Logger, slog.Default())
-	return &Service{cfg: cfg}
+	return &Service{cfg: cfg, requests: newOpenRequests()}
 }
 
 // Register ties the service to a node that has not started yet.
@@ -69,6 +71,7 @@ func (s *Service) Register(node *engine.Node, lookups handles.Config) {
 	s.events = rpc.RegisterStream(node.Cluster().Calls(), "tap.events", rpc.Leader, s.serveEvents)
 	s.ack = rpc.Register(node.Cluster().Calls(), "tap.ack", rpc.Leader, s.serveAcks)
 	s.look = query.OnReplica(node.Views(), "tap.look", readShardState)
+	s.askOpen = rpc.RegisterNode(node.Cluster().Calls(), "tap.open", s.requests.serve)
 	node.Erasures().Await(s.holdsErased)
 }
 

@@ -87,7 +87,7 @@ func (q *queue) dropLocked(r *run) {
 	w := &q.windows[r.shard]
 	w.shedFrom = min(cmp.Or(w.shedFrom, r.resume), r.resume)
 	if l := q.repoQueues[r.did]; l != nil {
-		l.shedFrom = min(cmp.Or(l.shedFrom, r.first), r.first)
+		l.shedFrom = l.shedFrom.earlier(r.point())
 	}
 	q.unacked -= r.left
 	q.setLocked(r, done)
@@ -97,53 +97,4 @@ func (q *queue) dropLocked(r *run) {
 func (q *queue) owes() (due bool) {
 	q.locked(func() { due = q.due })
 	return due
-}
-
-// handled is what a queue's clients have acked of one shard: the events before a slot, and for some repos only those before an earlier one.
-type handled struct {
-	before   uint64
-	repos    map[string]uint64
-	deferred *deferredRepos // of which nothing counts as acked
-}
-
-func (q *queue) handled(shard int) *handled {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	h := &handled{before: q.windows[shard].beyond, repos: map[string]uint64{}, deferred: q.windows[shard].deferred}
-	for did, l := range q.repoQueues {
-		if l.shedFrom != 0 && l.shard == shard {
-			h.repos[did] = l.shedFrom
-		}
-	}
-	for _, r := range q.windows[shard].runs {
-		if r.state != done {
-			h.repos[r.did] = min(h.limit(r.did), r.first)
-		}
-	}
-	return h
-}
-
-func (h *handled) limit(did string) uint64 {
-	if h.deferred.has(did) {
-		return 0
-	}
-	return cmp.Or(h.repos[did], h.before)
-}
-
-// leaveOut takes those events out of a page. The two forms of an identity event go or stay together.
-func (h *handled) leaveOut(p *page) {
-	p.runs = slices.DeleteFunc(p.runs, func(r *run) bool {
-		limit := h.limit(r.did)
-		if r.identity && r.change+slotVerified >= limit {
-			return false
-		}
-		for i, frame := range r.events {
-			if frame != nil && r.first+uint64(i) < limit {
-				r.events[i] = nil
-				r.left--
-			}
-		}
-		return r.left == 0
-	})
-	p.claims = slices.DeleteFunc(p.claims, func(c uncheckedHandle) bool { return c.verified.left == 0 })
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -54,7 +55,7 @@ func (w Webhook) Check(secrets ...string) error {
 	if u.User != nil {
 		sent, _ = u.User.Password()
 	}
-	if sent != "" && slices.Contains(secrets, sent) {
+	if slices.ContainsFunc(secrets, func(secret string) bool { return secret != "" && (secret == sent || secret == u.User.Username()) }) {
 		return errors.New("the webhook's password is sent out with each event, so it must differ from ATMIRROR_PASSWORD, the read password and the cluster's secret")
 	}
 	return nil
@@ -66,20 +67,23 @@ func (s *Service) StartWebhook() {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	s.stopWebhook = func() { cancel(); running.Wait() }
+	var running, posters sync.WaitGroup
+	s.stopWebhook = func() { cancel(); running.Wait(); s.endRequests(&posters) }
 	running.Go(func() {
-		refusals := rate.Sometimes{Interval: time.Minute}
-		for syncx.Sleep(ctx, auditEvery) {
-			if why := s.refusal(ctx, s.postWhileHome(ctx)); why != nil {
+		refusals, t := rate.Sometimes{Interval: time.Minute}, new(term)
+		for wait := auditEvery; syncx.Sleep(ctx, wait); {
+			err := s.postWhileHome(ctx, t, &posters)
+			if wait = auditEvery; rereads(err) {
+				wait = reattachWait
+			} else if why := s.refusal(ctx, err); why != nil {
 				refusals.Do(func() { s.cfg.Logger.Error("the webhook cannot go on", "err", why) })
 			}
 		}
 	})
 }
 
-// postWhileHome runs the hub, if that falls to this node, and posts its events until it stops.
-func (s *Service) postWhileHome(ctx context.Context) error {
+// postWhileHome runs the hub, if that falls to this node, and posts its events until it stops. Its last requests may still be open then.
+func (s *Service) postWhileHome(ctx context.Context, t *term, posters *sync.WaitGroup) error {
 	home := 0
 	if _, err := s.lookWithin(ctx, home, lookPatience); err != nil {
 		home = firstOf(s.look.CallWithin(ctx, struct{}{}, lookPatience), home)
@@ -89,11 +93,9 @@ func (s *Service) postWhileHome(ctx context.Context) error {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { h.stop(ctx.Err()) })()
-	p := newPoster(s.cfg, h.queue)
-	var renewing sync.WaitGroup
-	renewing.Go(func() { s.renew(h, p) })
-	p.run(h.ctx)
-	renewing.Wait()
+	p := newPoster(s.cfg, h.queue, s.requests)
+	posters.Go(func() { p.run(h.ctx) })
+	s.renew(h, p, t)
 	return context.Cause(h.ctx)
 }
 
@@ -103,35 +105,21 @@ func (s *Service) lookWithin(ctx context.Context, shard int, patience time.Durat
 	return s.look.Call(ctx, shard, struct{}{})
 }
 
-// renew lets a hub post only while its home has lately named it as the consumer's holder, and not before its predecessor's
-// lease has run out. A node that is cut off, or wakes from a pause, must not post old events after their successors.
-func (s *Service) renew(h *hub, p *poster) {
-	for since := (time.Time{}); h.ctx.Err() == nil; syncx.Sleep(h.ctx, renewEvery) {
-		asked := time.Now()
-		own, _ := h.sub.Connection(h.home)
-		switch state, err := s.lookWithin(h.ctx, h.home, leaseFor); {
-		case err != nil || own.Opened == 0 || state.Holder != own:
-		case since.IsZero():
-			since = time.Now()
-		case time.Since(since) >= leaseFor:
-			p.renewed.Store(&asked)
-		}
-	}
-}
-
 // poster is the only client of one queue.
 type poster struct {
-	cfg     Config
-	outbox  *outbox
-	client  http.Client
-	renewed atomic.Pointer[time.Time]
+	cfg      Config
+	id       uint64 // is never stoppedNode
+	requests *openRequests
+	outbox   *outbox
+	client   http.Client
+	renewed  atomic.Pointer[time.Time]
 	// failures counts the requests since the last that succeeded.
 	failures atomic.Int64
 	warnings rate.Sometimes
 }
 
-func newPoster(cfg Config, q *queue) *poster {
-	p := &poster{cfg: cfg, outbox: newOutbox(q), warnings: rate.Sometimes{Interval: slowestRetry}, client: http.Client{
+func newPoster(cfg Config, q *queue, requests *openRequests) *poster {
+	p := &poster{cfg: cfg, id: rand.Uint64() | 1, requests: requests, outbox: newOutbox(q), warnings: rate.Sometimes{Interval: slowestRetry}, client: http.Client{
 		Timeout: postTimeout,
 		// Most redirects turn a POST into a GET, whose 200 would ack an event that nobody has seen.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -152,8 +140,10 @@ func (p *poster) run(ctx context.Context) {
 	var posting sync.WaitGroup
 	for range postsAtOnce {
 		posting.Go(func() {
-			for d := p.outbox.take(); d != nil && p.awaitLease(ctx); d = p.outbox.take() {
-				p.deliver(ctx, d)
+			for p.awaitLease(ctx) { // An event that is taken without it would soon count as late.
+				if d := p.outbox.take(); d != nil {
+					p.deliver(ctx, d)
+				}
 			}
 		})
 	}
@@ -167,15 +157,32 @@ func (p *poster) awaitLease(ctx context.Context) bool {
 }
 
 func (p *poster) deliver(ctx context.Context, d *delivery) {
-	if err := p.post(ctx, d.event); err == nil {
+	if took, err := p.request(ctx, d); err == nil {
 		p.failures.Store(0)
 		p.outbox.ack(d)
 	} else if ctx.Err() == nil {
 		p.warnings.Do(func() { p.cfg.Logger.Warn("the webhook has failed, and is tried again", "id", d.id, "err", err) })
-		if p.outbox.retry(d); p.failures.Add(1) > postsAtOnce {
+		if p.outbox.retry(d, took); p.failures.Add(1) > postsAtOnce {
 			syncx.Sleep(ctx, downPause)
 		}
 	}
+}
+
+// request posts an event unless ctx ends first. Once it has begun, it outlasts ctx.
+func (p *poster) request(ctx context.Context, d *delivery) (took time.Duration, _ error) {
+	select {
+	case p.requests.room <- struct{}{}:
+		defer func() { <-p.requests.room }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	defer p.requests.note(openRequest{p.id, d.lane.did})()
+	if !p.awaitLease(ctx) {
+		return 0, ctx.Err()
+	}
+	began := time.Now()
+	err := p.post(p.requests.ctx, d.event)
+	return time.Since(began), err
 }
 
 func (p *poster) post(ctx context.Context, event []byte) error {

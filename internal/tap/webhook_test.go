@@ -29,7 +29,7 @@ func (r *rig) postFor(length time.Duration, answer func(at time.Duration, e wire
 	synctest.Test(r.t.(*testing.T), func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), length)
 		defer cancel()
-		p := newPoster(Config{Webhook: Webhook{URL: "http://app.test", Password: "secret"}, Logger: slog.New(slog.DiscardHandler)}, r.queue)
+		p := newPoster(Config{Webhook: Webhook{URL: "http://app.test", Password: "secret"}, Logger: slog.New(slog.DiscardHandler)}, r.queue, newOpenRequests())
 		p.renewed.Store(new(time.Now().Add(length)))
 		began, one := time.Now(), new(sync.Mutex)
 		r.queue.now, p.client.Transport = time.Now, roundTrip(func(req *http.Request) (*http.Response, error) {

@@ -1,0 +1,13 @@
+package changelog
+
+import "github.com/larkfeed/atmirror/internal/store"
+
+// AckHasLapsed reports whether the log no longer reaches back to a consumer's saved ack.
+func AckHasLapsed(v store.View, log store.ChangeLog, c store.Consumer) (bool, error) {
+	row, err := v.Ack(c.ID)
+	if err != nil {
+		return false, err
+	}
+	ack, err := decodeAck(row)
+	return err == nil && ack.Position.lapsed(log, c), err
+}

@@ -1,0 +1,96 @@
+package tap
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/handles"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/sim"
+)
+
+func (s *Service) postTo(t *testing.T, answer func(wireEvent) int) {
+	app := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var e wireEvent
+		if json.NewDecoder(r.Body).Decode(&e) == nil {
+			w.WriteHeader(answer(e))
+		}
+	}))
+	t.Cleanup(app.Close)
+	s.cfg.Webhook.URL = app.URL
+	s.StartWebhook()
+}
+
+func TestANewHubPostsNothingOfARepoWhileAnOlderRequestForItIsOpen(t *testing.T) {
+	s := startTwoShards(t)
+	var mu sync.Mutex
+	var slow string
+	requests, release := map[string]int{}, make(chan struct{})
+	finish := sync.OnceFunc(func() { close(release) })
+	defer finish()
+	s.postTo(t, func(e wireEvent) int {
+		if e.Identity == nil {
+			return http.StatusOK
+		}
+		mu.Lock()
+		first := slow == ""
+		if requests[e.Identity.DID]++; first {
+			slow = e.Identity.DID
+		}
+		if mu.Unlock(); first {
+			<-release
+		}
+		return http.StatusServiceUnavailable
+	})
+	await := func(done func() bool) {
+		require.Eventually(t, func() bool { mu.Lock(); defer mu.Unlock(); return done() }, testenv.Patience, 10*time.Millisecond)
+	}
+	await(func() bool { return len(requests) == 20 })
+	s.hub.Load().stop(errErased)
+	await(func() bool {
+		for did, n := range requests {
+			if did != slow && n < 3 {
+				return false
+			}
+		}
+		assert.Equal(t, 1, requests[slow])
+		return true
+	})
+	finish()
+	await(func() bool { return requests[slow] > 1 })
+}
+
+func TestAHubStopsOnceItsSavedAckHasLapsed(t *testing.T) {
+	t.Parallel()
+	network, err := sim.Start(t.Context(), sim.Config{Seed: 8, Repos: sim.ReposConfig{Count: 1, MaxRecords: 5, Active: 1}})
+	require.NoError(t, err)
+	defer network.Close()
+	s := New(Config{Logger: slog.New(slog.DiscardHandler)})
+	node, err := engine.Start(t.Context(), engine.Config{
+		Dir: t.TempDir(), Shards: 1, Relays: []string{network.RelayURL()}, PLC: network.DirectoryURL(), LogLimits: shard.LogLimits{Age: 5 * time.Second},
+		AllowNet: []netip.Prefix{netip.MustParsePrefix(network.AllowNet())}, Logger: s.cfg.Logger, Register: func(n *engine.Node) { s.Register(n, handles.Config{}) },
+	})
+	require.NoError(t, err)
+	defer node.Close()
+	defer s.Close()
+	s.awaitEvents(t)
+	h := s.hub.Load()
+	require.Eventually(t, func() bool {
+		assert.NoError(t, network.Inject(sim.Fault{Kind: "commits", Count: 1, Repo: "0"}))
+		return h.ctx.Err() != nil
+	}, testenv.Patience, 200*time.Millisecond)
+	require.ErrorIs(t, context.Cause(h.ctx), changelog.ErrLapsed)
+}
