@@ -116,19 +116,16 @@ func (c *Checker) Normal(text string) (string, bool) {
 	return handle, atp.ValidHandle(text) && !slices.Contains(reservedEndings, ending) && (ending != "test" || c.cfg.TestNames)
 }
 
-// Recall is Check if that needs no lookup.
-func (c *Checker) Recall(did, claimed string) (verified, known bool) {
+// Recall reports whether a handle is verified without a lookup.
+func (c *Checker) Recall(did, claimed string) bool {
 	handle, ok := c.Normal(claimed)
 	if !ok {
-		return false, true
+		return false
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a, found := c.answers.Get(keyOf(handle))
-	if !found || a.at.IsZero() || time.Since(a.at) >= c.lasts(a.did == did) {
-		return false, false
-	}
-	return a.did == did, true
+	return found && a.did == did && time.Since(a.at) < c.cfg.TrustFor
 }
 
 // Forget has the next check of a handle look it up.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -49,8 +50,8 @@ func (n Network) Lookup() Lookup { return n.asker().ask }
 func (n Network) asker() *asker {
 	network := cmp.Or(n.Net, machine.TCP)
 	a := &asker{
-		dns: net.DefaultResolver, dnsTimeout: lookupTimeout / 2,
-		client: guard.NewClient(n.AllowNet, sockets), userAgent: n.UserAgent, pace: rate.NewLimiter(wellKnownRate, wellKnownRate),
+		dns: net.DefaultResolver, dnsHeadStart: lookupTimeout / 2,
+		client: guard.NewClient(n.AllowNet, sockets), userAgent: n.UserAgent, pace: rate.NewLimiter(wellKnownRate, wellKnownRate), sites: newSites(),
 	}
 	if n.DNS != "" || network != machine.TCP {
 		a.dns = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, protocol, server string) (net.Conn, error) {
@@ -80,17 +81,20 @@ func (r resolving) Dial(ctx context.Context, dialer *net.Dialer, address string)
 }
 
 type asker struct {
-	dns        *net.Resolver
-	dnsTimeout time.Duration
-	client     *guard.Client
-	userAgent  string
-	pace       *rate.Limiter
+	dns          *net.Resolver
+	dnsHeadStart time.Duration
+	client       *guard.Client
+	userAgent    string
+	pace         *rate.Limiter
+	sites        *sites
 }
 
 func (a *asker) ask(ctx context.Context, handle string) (string, error) {
-	brief, cancel := context.WithTimeout(ctx, a.dnsTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	records, dnsErr := a.dns.LookupTXT(brief, "_atproto."+handle+".")
+	askSite := sync.OnceValues(func() (string, error) { return a.askSite(ctx, handle) })
+	defer time.AfterFunc(a.dnsHeadStart, func() { _, _ = askSite() }).Stop()
+	records, dnsErr := a.dns.LookupTXT(ctx, "_atproto."+handle+".")
 	if isNoSuchName(dnsErr) {
 		dnsErr = nil
 	}
@@ -100,7 +104,7 @@ func (a *asker) ask(ctx context.Context, handle string) (string, error) {
 	} else if len(records) > 1 {
 		return "", nil
 	}
-	did, err := a.askSite(ctx, handle)
+	did, err := askSite()
 	if err == nil && atp.ValidDID(did) {
 		return did, nil
 	}
@@ -143,7 +147,12 @@ func checkRedirect(req *http.Request, via []*http.Request) error {
 }
 
 // RoundTrip lets the standard client follow redirects, each of them through the guard.
-func (a *asker) RoundTrip(req *http.Request) (*http.Response, error) {
+func (a *asker) RoundTrip(req *http.Request) (resp *http.Response, err error) {
+	leave, err := a.sites.enter(req.Context(), req.URL.Hostname())
+	if err != nil {
+		return nil, err
+	}
+	defer func() { leave(resp) }()
 	if err := a.pace.Wait(req.Context()); err != nil {
 		return nil, err
 	}

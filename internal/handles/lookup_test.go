@@ -70,7 +70,7 @@ func TestWhatAHandlesServersSay(t *testing.T) {
 	askerFor := func(allow guard.AllowNet) *asker {
 		a := Network{DNS: dns.Addr, AllowNet: allow}.asker()
 		_, port, _ := net.SplitHostPort(site.Listener.Addr().String())
-		a.client.Net, a.dnsTimeout = onePort{a.client.Net, port}, time.Minute
+		a.client.Net, a.dnsHeadStart = onePort{a.client.Net, port}, time.Minute
 		return a
 	}
 

@@ -95,5 +95,5 @@ func (h *handled) leaveOut(p *page) {
 		}
 		return r.left == 0
 	})
-	p.claims = slices.DeleteFunc(p.claims, func(c uncheckedHandle) bool { return c.verified.left == 0 })
+	p.claims = slices.DeleteFunc(p.claims, func(c *uncheckedHandle) bool { return c.verified.left == 0 })
 }

@@ -76,6 +76,13 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 		return nil, err
 	}
 	h.sub = sub
+	if age := s.node.LogAge(); age != 0 {
+		h.queue.checkPatience = min(checkPatience, age/4)
+	}
+	if last != nil && rereads(context.Cause(last.ctx)) {
+		h.queue.inheritChecks(last.queue)
+	}
+	h.done.Go(func() { s.checkHandles(h) })
 	var filling sync.WaitGroup
 	for shard := range h.places {
 		reader := feed.Read(sub, func(_ int, items []changelog.Item) ([]changelog.Item, error) { return items, nil }, shard)
@@ -161,16 +168,9 @@ func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *rendere
 				return err
 			}
 		}
-		claims := h.queue.add(r.shard, p)
+		h.queue.add(r.shard, p)
 		if !chunk.More {
 			h.places[r.shard].add(chunk.Next)
-		}
-		for _, c := range claims {
-			h.done.Go(func() {
-				if verified, _ := s.handles.Check(h.ctx, c.did, c.handle); h.ctx.Err() == nil {
-					h.queue.decide(c, verified)
-				}
-			})
 		}
 	}
 	return h.ctx.Err()

@@ -16,7 +16,7 @@ const (
 
 // A repo earns its share of the requests: one more for each success, and half as many after a failure.
 const (
-	firstShare   = 4
+	firstShare   = 1
 	largestShare = postsAtOnce / 2
 	// hangingShare is for all those repos together whose last request took hangingAfter or longer to fail.
 	hangingShare = postsAtOnce / 2

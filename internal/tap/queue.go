@@ -108,17 +108,22 @@ type queue struct {
 	windows      []window
 	windowBytes  int
 	repoQueues   map[string]*repoQueue
-	checking     map[string]uncheckedHandle // by DID
-	urgent, bulk []*run                     // ready ones, and some that were acked meanwhile
-	working      []*client                  // those with a workingAt
+	checking     map[string]*uncheckedHandle // by DID
+	urgent, bulk []*run                      // ready ones, and some that were acked meanwhile
+	working      []*client                   // those with a workingAt
 	unacked      int
 	due          bool // events that were shed can be sent now
 	work         sync.Cond
+
+	checks        [checkLists][]*uncheckedHandle // that are due, and some that are settled
+	postponed     map[int64][]*uncheckedHandle   // by the second at which they are due
+	checkDue      sync.Cond
+	checkPatience time.Duration
 }
 
 func newQueue(shards int) *queue {
-	q := &queue{now: time.Now, windows: make([]window, shards), windowBytes: heldBytes / shards, repoQueues: map[string]*repoQueue{}, checking: map[string]uncheckedHandle{}}
-	q.work.L = &q.mu
+	q := &queue{now: time.Now, windows: make([]window, shards), windowBytes: heldBytes / shards, repoQueues: map[string]*repoQueue{}, checking: map[string]*uncheckedHandle{}}
+	q.work.L, q.checkDue.L, q.checkPatience, q.postponed = &q.mu, &q.mu, checkPatience, map[int64][]*uncheckedHandle{}
 	for shard := range shards {
 		q.windows[shard].room.L = &q.mu
 	}
@@ -151,8 +156,8 @@ func (q *queue) locked(fn func()) {
 	fn()
 }
 
-// add takes the next page of a shard, and returns the claims that must be decided.
-func (q *queue) add(shard int, p page) []uncheckedHandle {
+// add takes the next page of a shard.
+func (q *queue) add(shard int, p page) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	w := &q.windows[shard]
@@ -165,6 +170,11 @@ func (q *queue) add(shard int, p page) []uncheckedHandle {
 	}
 	w.runs, w.end = append(w.runs, p.runs...), p.end
 	claims := p.claims
+	for _, c := range claims {
+		if older := q.checking[c.did]; older != nil && older.handle == c.handle && older.wasVerified {
+			c.wasVerified = true
+		}
+	}
 	for _, r := range p.runs {
 		w.held += r.size
 		q.unacked += r.left
@@ -175,36 +185,8 @@ func (q *queue) add(shard int, p page) []uncheckedHandle {
 		if r.state == waiting {
 			q.enterLocked(r)
 		} else if len(claims) > 0 && claims[0].verified == r {
-			q.checking[r.did], claims = claims[0], claims[1:]
-		}
-	}
-	return p.claims
-}
-
-// decide sends the identity event that a claim has turned out to call for.
-func (q *queue) decide(c uncheckedHandle, verified bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	switch {
-	case q.checking[c.did] != c: // overtaken
-	case verified:
-		q.decideLocked(c.did, c.verified)
-	default:
-		q.decideLocked(c.did, c.unverified)
-	}
-}
-
-func (q *queue) decideLocked(did string, chosen *run) {
-	c := q.checking[did]
-	delete(q.checking, did)
-	for _, r := range []*run{c.verified, c.unverified} {
-		switch r {
-		case nil:
-		case chosen:
-			q.enterLocked(r)
-		default:
-			q.unacked -= r.left
-			q.setLocked(r, done)
+			q.beginCheckLocked(claims[0])
+			claims = claims[1:]
 		}
 	}
 }
@@ -365,6 +347,9 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 		w.runs = slices.DeleteFunc(w.runs, isDone)
 		var due []*run
 		for _, r := range w.runs {
+			if r.state == undecided && q.now().Sub(q.checking[r.did].since) >= q.checkPatience {
+				q.loosenLocked(q.checking[r.did])
+			}
 			if r.state == sent && r.client.hasYetToReach(r) {
 				r.sentAt = q.now()
 			}
@@ -394,5 +379,6 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 		clear(c.workingOn)
 	}
 	q.working = nil
+	q.wakeChecksLocked()
 	return acked, late
 }

@@ -49,7 +49,7 @@ type rig struct {
 	queue     *queue
 	renderers []*renderer
 	handled   map[int]*handled // by the queue before, if it stopped for shed events
-	claims    []uncheckedHandle
+	claims    []*uncheckedHandle
 	client    *client
 	now       time.Time
 }
@@ -108,7 +108,8 @@ func (r *rig) read(shard, n int) {
 		p.end = items[n].Slot
 	}
 	p.handled = r.handled[shard]
-	r.claims = append(r.claims, r.queue.add(shard, p)...)
+	r.claims = append(r.claims, p.claims...)
+	r.queue.add(shard, p)
 }
 
 func (r *rig) take(c *client) (events []wireEvent) {

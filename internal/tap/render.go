@@ -40,17 +40,10 @@ type renderer struct {
 	ends   []int
 }
 
-// uncheckedHandle is a handle that has yet to be checked, and what to say after that.
-type uncheckedHandle struct {
-	did, handle string
-	verified    *run
-	unverified  *run // nil if it has been sent already
-}
-
 // page is what a run of items comes to.
 type page struct {
 	runs   []*run
-	claims []uncheckedHandle
+	claims []*uncheckedHandle
 	end    uint64 // the slot after them
 	// handled, if set, says which of them need not be sent again.
 	handled *handled
@@ -105,20 +98,20 @@ func (r *renderer) identity(out *page, part *changelog.Part, base uint64) {
 		out.runs = append(out.runs, run)
 		return run
 	}
-	// An identity change is how an account says that its handle works now.
-	if part.Kind == app.Identity {
+	handle, checkable := r.handles.Normal(part.Handle)
+	wasVerified := r.handles.Recall(part.DID, part.Handle)
+	// An identity change is how an account says that its handle works now. Any other may follow a move, which mends it too.
+	if part.Kind == app.Identity || !wasVerified {
 		r.handles.Forget(part.Handle)
 	}
-	handle, _ := r.handles.Normal(part.Handle)
-	verified, known := r.handles.Recall(part.DID, part.Handle)
 	switch {
-	case verified:
+	case wasVerified && (part.Kind != app.Identity || !part.Active):
 		event(slotVerified, handle)
-	case known || !part.Active:
+	case !checkable || !part.Active:
 		event(slotUnverified, handles.None)
 	default:
 		unverified := event(slotUnverified, handles.None)
-		c := uncheckedHandle{did: part.DID, handle: handle, verified: event(slotVerified, handle)}
+		c := &uncheckedHandle{did: part.DID, wasVerified: wasVerified, handle: handle, verified: event(slotVerified, handle)}
 		c.verified.state, c.verified.group = undecided, base+slotVerified
 		if part.Kind == app.Identity { // It has no other news, so the app keeps its handle meanwhile.
 			unverified.state, c.unverified = undecided, unverified

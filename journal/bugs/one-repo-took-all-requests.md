@@ -6,6 +6,6 @@
 
 **Cause.** Nothing bounded a repo's share.
 
-**Fix.** A repo starts with four requests, earns one with each success up to 64, and loses half at a failure. Repos whose requests fail slowly share 64. A fixed bound would either slow a large repo or let a few silent ones take all.
+**Fix.** A repo starts with one request, earns one with each success up to 64, and loses half at a failure. Repos whose requests fail slowly share 64. A fixed bound would either slow a large repo or let a few silent ones take all.
 
 **Test.** `TestReposOnWhichTheAppHangsLeaveRequestsForTheOthers`.

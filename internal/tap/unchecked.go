@@ -1,0 +1,186 @@
+package tap
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+// A handle that has no verdict yet holds its shard's saved position, so that the next hub checks it too. That cannot last, since
+// many servers never answer. So in the end it is set loose: it leaves the window, and its event enters again with the verdict.
+
+const (
+	// A check without an answer is repeated after a quarter of the time that it has been failing, within these bounds.
+	soonestRecheck = 10 * time.Second
+	latestRecheck  = time.Hour
+	recheckFor     = 72 * time.Hour
+	// uncheckedBytes is about the memory of one.
+	uncheckedBytes = 800
+)
+
+// mostUnchecked bounds those of a queue. An eighth is kept for live events.
+var mostUnchecked = heldBytes / uncheckedBytes
+
+// uncheckedHandle is a handle that has yet to be checked, and what to say after that. The queue's lock guards it. It is zero once it is settled.
+type uncheckedHandle struct {
+	did, handle string
+	// Either is nil if it has been sent already.
+	verified, unverified *run
+	wasVerified          bool // at its last check
+	loose                bool
+	since, failingSince  time.Time
+}
+
+func (c *uncheckedHandle) run() *run { return cmp.Or(c.verified, c.unverified) }
+
+// The lists of checks that are due, the most urgent first.
+const (
+	liveChecks = iota
+	historyChecks
+	rechecks
+	checkLists
+)
+
+// beginCheckLocked takes a handle whose runs are in the window.
+func (q *queue) beginCheckLocked(c *uncheckedHandle) {
+	list, most := historyChecks, mostUnchecked-mostUnchecked/8
+	if c.run().urgent {
+		list, most = liveChecks, mostUnchecked
+	}
+	if q.checking[c.did], c.since = c, q.now(); len(q.checking) > most {
+		q.decideLocked(c.did, c.unverified)
+		return
+	} else if q.windows[c.run().shard].held > q.windowBytes/2 && c.unverified == nil {
+		q.loosenLocked(c) // No record may wait for it.
+	}
+	q.dueLocked(list, c)
+}
+
+func (q *queue) dueLocked(list int, c *uncheckedHandle) {
+	q.checks[list] = append(q.checks[list], c)
+	q.checkDue.Signal()
+}
+
+// nextCheck waits for a handle to check, and returns it with its present state. It returns nil once ctx has ended.
+func (q *queue) nextCheck(ctx context.Context) (*uncheckedHandle, uncheckedHandle) {
+	defer context.AfterFunc(ctx, func() { q.locked(q.checkDue.Broadcast) })()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for ; ctx.Err() == nil; q.checkDue.Wait() {
+		for list := range q.checks {
+			for len(q.checks[list]) > 0 {
+				if c := pop(&q.checks[list]); q.checking[c.did] == c {
+					return c, *c
+				}
+			}
+		}
+	}
+	return nil, uncheckedHandle{}
+}
+
+// decide sends the identity event that a check has turned out to call for.
+func (q *queue) decide(c *uncheckedHandle, verified bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch {
+	case q.checking[c.did] != c: // overtaken
+	case verified:
+		q.decideLocked(c.did, c.verified)
+	default:
+		q.decideLocked(c.did, c.unverified)
+	}
+}
+
+// abandon ends a check with no event.
+func (q *queue) abandon(c *uncheckedHandle) { q.locked(func() { q.decideLocked(c.did, nil) }) }
+
+// recheck follows a check that got no answer.
+func (q *queue) recheck(c *uncheckedHandle) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.checking[c.did] != c {
+		return
+	}
+	c.failingSince = cmp.Or(c.failingSince, q.now())
+	failing := q.now().Sub(c.failingSince)
+	if c.loose && (failing > recheckFor || failing > latestRecheck && len(q.checking) > mostUnchecked/2) {
+		q.decideLocked(c.did, nil)
+		return
+	}
+	second := q.now().Add(min(max(failing/4, soonestRecheck), latestRecheck)).Unix() + 1
+	q.postponed[second] = append(q.postponed[second], c)
+}
+
+// wakeChecksLocked lists the postponed checks whose time has come.
+func (q *queue) wakeChecksLocked() {
+	now := q.now().Unix()
+	for second, checks := range q.postponed {
+		if second <= now {
+			delete(q.postponed, second)
+			for _, c := range checks {
+				q.dueLocked(rechecks, c)
+			}
+		}
+	}
+}
+
+func (q *queue) decideLocked(did string, chosen *run) {
+	c := q.checking[did]
+	if c == nil {
+		return
+	}
+	delete(q.checking, did)
+	for _, r := range []*run{c.verified, c.unverified} {
+		switch {
+		case r == nil:
+		case r == chosen && c.loose:
+			q.returnLocked(r)
+		case r == chosen:
+			q.enterLocked(r)
+		case !c.loose:
+			q.unacked -= r.left
+			q.setLocked(r, done)
+		}
+	}
+	*c = uncheckedHandle{}
+}
+
+// loosenLocked takes a check out of the window. If the app has been told nothing yet, it gets the handle's last verdict.
+func (q *queue) loosenLocked(c *uncheckedHandle) {
+	meanwhile, later := &c.unverified, &c.verified
+	if c.wasVerified && c.unverified != nil {
+		meanwhile, later = later, meanwhile
+	}
+	if *meanwhile != nil {
+		q.enterLocked(*meanwhile)
+	}
+	kept := **later
+	q.unacked -= kept.left
+	q.setLocked(*later, done)
+	*meanwhile, *later, c.loose = nil, &kept, true
+}
+
+// returnLocked enters a run that is not in its window.
+func (q *queue) returnLocked(r *run) {
+	w := &q.windows[r.shard]
+	at, _ := slices.BinarySearchFunc(w.runs, r.first+1, func(r *run, slot uint64) int { return cmp.Compare(r.first, slot) })
+	w.runs, w.held, q.unacked = slices.Insert(w.runs, at, r), w.held+r.size, q.unacked+r.left
+	q.enterLocked(r)
+}
+
+// inheritChecks takes the loose checks of a queue that has stopped.
+func (q *queue) inheritChecks(from *queue) {
+	from.mu.Lock()
+	defer from.mu.Unlock()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for did, c := range from.checking {
+		if c.loose {
+			q.checking[did] = c
+		} else {
+			*c = uncheckedHandle{}
+		}
+	}
+	q.checks, q.postponed, from.checking = from.checks, from.postponed, nil
+}

@@ -1,0 +1,89 @@
+package tap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/handles"
+)
+
+// checking runs a story in virtual time. There, pass reads and acks for so long, and returns the handles that each account was sent with.
+func (r *rig) checking(lookup handles.Lookup, story func(t *testing.T, pass func(time.Duration) map[string][]string)) {
+	synctest.Test(r.t.(*testing.T), func(t *testing.T) {
+		s, h := &Service{handles: newChecker(handles.Config{Lookup: lookup})}, &hub{queue: r.queue}
+		defer s.handles.Close()
+		r.t, r.renderers[0].handles, r.queue.now = t, s.handles, time.Now
+		h.ctx, h.stop = context.WithCancelCause(t.Context())
+		defer h.done.Wait()
+		defer h.stop(nil)
+		h.done.Go(func() { s.checkHandles(h) })
+		story(t, func(d time.Duration) map[string][]string {
+			told := map[string][]string{}
+			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(sweepEvery) {
+				for _, e := range r.drain() {
+					told[e.Identity.DID] = append(told[e.Identity.DID], e.Identity.Handle)
+				}
+				r.queue.sweep(time.Time{})
+			}
+			return told
+		})
+	})
+}
+
+func TestEveryHandleOfABackfillFollowsThoughDNSIsSlowAndFailsAtFirst(t *testing.T) {
+	const repos = 3000
+	r := newRig(t, 1)
+	for i := range repos {
+		handle := fmt.Sprintf("user%d.example.com", i)
+		r.append(0, app.Change{Kind: []app.Kind{app.Snapshot, app.Identity}[i%2], DID: "did:web:" + handle, Rev: 1, Handle: handle})
+	}
+	var mended time.Time
+	r.checking(func(_ context.Context, handle string) (string, error) {
+		if time.Sleep(200 * time.Millisecond); time.Now().Before(mended) {
+			return "", errors.New("no answer")
+		}
+		return "did:web:" + handle, nil
+	}, func(t *testing.T, pass func(time.Duration) map[string][]string) {
+		mended = time.Now().Add(2 * time.Second)
+		told := pass(30 * time.Second)
+		for i := range repos {
+			handle := fmt.Sprintf("user%d.example.com", i)
+			require.Equal(t, []string{handles.None, handle}[i%2:], told["did:web:"+handle])
+		}
+	})
+}
+
+func TestAHandleWithoutAnAnswerKeepsItsLastVerdictAndDoesNotHoldTheLog(t *testing.T) {
+	const handle = "a.example.com"
+	for wasVerified, want := range map[bool][]string{true: {handle, handles.None}, false: {handles.None, handle}} {
+		r := newRig(t, 1)
+		checker := newChecker(handles.Config{Lookup: func(context.Context, string) (string, error) { return alice, nil }})
+		if r.renderers[0].handles = checker; wasVerified {
+			_, err := checker.Check(t.Context(), alice, handle)
+			require.NoError(t, err)
+		}
+		for range 2 {
+			r.append(0, app.Change{Kind: app.Identity, DID: alice, Since: 2, Rev: 2, Handle: handle})
+			require.Empty(t, r.drain())
+		}
+		r.now = r.now.Add(checkPatience)
+		r.queue.sweep(time.Time{})
+		require.Equal(t, want[0], r.drain()[0].Identity.Handle)
+		saved, _ := r.queue.sweep(time.Time{})
+		require.Equal(t, r.ends, saved)
+
+		stopped, c := r.queue, r.claims[1]
+		r.restart(saved)
+		r.queue.inheritChecks(stopped)
+		r.queue.decide(c, !wasVerified)
+		require.Equal(t, want[1], r.drain()[0].Identity.Handle)
+		require.Zero(t, r.queue.unacked+r.queue.windows[0].held)
+	}
+}
