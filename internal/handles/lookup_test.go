@@ -86,6 +86,7 @@ func TestWhatAHandlesServersSay(t *testing.T) {
 		"two": "", "unknown": "", "bare": "", "absent": "", "page": "", "loop": "", "plain": "", "port": "",
 		"down": unsure, "limited": unsure, "flaky-absent": unsure,
 	} {
+		a.sites = newSites() // A refusal would pause the other names.
 		if did, err = a.ask(t.Context(), name+".example.com"); err != nil {
 			did = unsure
 		}
