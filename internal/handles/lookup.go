@@ -148,11 +148,11 @@ func checkRedirect(req *http.Request, via []*http.Request) error {
 
 // RoundTrip lets the standard client follow redirects, each of them through the guard.
 func (a *asker) RoundTrip(req *http.Request) (resp *http.Response, err error) {
-	leave, err := a.sites.enter(req.Context(), req.URL.Hostname())
+	site, err := a.sites.enter(req.Context(), req.URL.Hostname())
 	if err != nil {
 		return nil, err
 	}
-	defer func() { leave(resp) }()
+	defer func() { a.sites.leave(site, resp) }()
 	if err := a.pace.Wait(req.Context()); err != nil {
 		return nil, err
 	}

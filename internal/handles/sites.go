@@ -46,12 +46,12 @@ func newSites() *sites {
 }
 
 // enter waits until a request may be made. Call leave with its reply, if any.
-func (ss *sites) enter(ctx context.Context, host string) (leave func(*http.Response), _ error) {
+func (ss *sites) enter(ctx context.Context, host string) (*site, error) {
 	domain, _ := publicsuffix.EffectiveTLDPlusOne(host)
 	for key := keyOf(cmp.Or(domain, host)); ; {
 		s, replied := ss.tryEnter(key)
 		if s != nil {
-			return func(resp *http.Response) { ss.leave(s, resp) }, nil
+			return s, nil
 		} else if replied == nil {
 			return nil, errSiteLimit
 		}

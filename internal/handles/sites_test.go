@@ -20,7 +20,7 @@ func TestChecksTakeHalfOfASitesLimit(t *testing.T) {
 		for i := range 400 {
 			checking.Go(func() {
 				for ; ; time.Sleep(time.Second) {
-					leave, err := ss.enter(t.Context(), fmt.Sprintf("user%d.pds.com", i))
+					s, err := ss.enter(t.Context(), fmt.Sprintf("user%d.pds.com", i))
 					if err != nil {
 						continue
 					}
@@ -30,7 +30,7 @@ func TestChecksTakeHalfOfASitesLimit(t *testing.T) {
 					header := http.Header{"Ratelimit-Limit": {fmt.Sprint(limit)}, "Ratelimit-Remaining": {fmt.Sprint(limit - used[now])}, "Ratelimit-Reset": {fmt.Sprint((now + 1) * window)}}
 					mu.Unlock()
 					time.Sleep(20 * time.Millisecond)
-					leave(&http.Response{StatusCode: http.StatusOK, Header: header})
+					ss.leave(s, &http.Response{StatusCode: http.StatusOK, Header: header})
 					return
 				}
 			})
@@ -45,9 +45,9 @@ func TestChecksTakeHalfOfASitesLimit(t *testing.T) {
 func TestARefusalPausesOnlyItsSite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ss := newSites()
-		leave, err := ss.enter(t.Context(), "a.one.co.uk")
+		s, err := ss.enter(t.Context(), "a.one.co.uk")
 		require.NoError(t, err)
-		leave(&http.Response{StatusCode: http.StatusTooManyRequests, Header: http.Header{"Retry-After": {"60"}}})
+		ss.leave(s, &http.Response{StatusCode: http.StatusTooManyRequests, Header: http.Header{"Retry-After": {"60"}}})
 		time.Sleep(59 * time.Second)
 		_, err = ss.enter(t.Context(), "b.one.co.uk")
 		require.ErrorIs(t, err, errSiteLimit)
