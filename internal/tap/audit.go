@@ -38,7 +38,7 @@ type shardState struct {
 	Holder         store.Connection // of the consumer; zero if there is none, or it is being dropped
 	Erasures       uint32
 	Head, SetAside uint64
-	Lapsed         bool // the saved ack
+	Lapsed         bool `cbor:",omitempty"` // the saved ack
 }
 
 func readShardState(v store.View, _ struct{}) (shardState, error) {
