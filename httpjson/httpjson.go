@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -54,7 +55,9 @@ func (fn Handler) Within(timeout time.Duration) http.HandlerFunc {
 		defer cancel()
 		r = r.WithContext(ctx)
 		r.Body = http.MaxBytesReader(w, r.Body, MaxBodyBytes)
-		if reply, err := fn(r); err != nil {
+		if _, err := url.ParseQuery(r.URL.RawQuery); err != nil { // URL.Query would leave parameters out in silence.
+			WriteError(w, BadRequest("the request's query: %v", err))
+		} else if reply, err := fn(r); err != nil {
 			WriteError(w, err)
 		} else {
 			Write(w, http.StatusOK, reply)

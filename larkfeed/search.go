@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -71,6 +72,9 @@ func (s service) search(r *http.Request) (any, error) {
 	limit, err := httpjson.Limit(r, 25, maxResults)
 	if err != nil {
 		return nil, err
+	}
+	if !s.engine.Collections(r.Context()).Has(posts) {
+		return nil, fmt.Errorf("%w: %s", atmirror.ErrNotKept, posts)
 	}
 	if q.indexed, err = s.indexedAs(r.Context(), text); err != nil {
 		return nil, err

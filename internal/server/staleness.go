@@ -27,7 +27,8 @@ const (
 // Staleness is how far the whole mirror is behind the network.
 type Staleness struct {
 	staleness.Report
-	// Live is set if events are coming in, on time, and at most 1% of the active repos are overdue.
+	// Live is set if every shard has reported and has all that it had, events are coming in, on time,
+	// and at most 1% of the active repos are overdue.
 	Live bool `json:"live"`
 	// Why has the main cause of the overdue repos in words.
 	Why     string       `json:"why,omitempty"`
@@ -50,7 +51,9 @@ func (s *Server) Staleness(ctx context.Context) (Staleness, error) {
 	now, nodes := s.history.recent()
 	var reports []staleness.Report
 	unloaded, onTime, flowing := staleness.HostSample{}, true, s.history.flowing()
+	unled := s.node.Shards()
 	for _, n := range nodes {
+		unled -= n.Leads
 		reports = append(reports, n.Staleness)
 		unloaded.Add(n.Unloaded)
 		flowing = flowing || n.HostStreams > 0 && now.CommitsPerS > 0
@@ -65,7 +68,7 @@ func (s *Server) Staleness(ctx context.Context) (Staleness, error) {
 	sum.strandedShare = unloaded.Share(func(host string) bool { return described[host].Error != "" })
 	sum.Why = whyOverdue(sum.Report, described)
 	sum.estimateUnstreamed(described)
-	sum.Live = onTime && flowing && !sum.Stale() && !sum.manyUnstreamed()
+	sum.Live = unled <= 0 && s.node.PartialShards() == nil && onTime && flowing && !sum.Stale() && !sum.manyUnstreamed()
 	return sum, err
 }
 

@@ -94,6 +94,9 @@ func (s *Server) getLatestCommit(r *http.Request) (any, error) {
 
 func (s *Server) getRepoStatus(r *http.Request) (any, error) {
 	repo, err := readRepo(s, r, "did", s.node.Repo)
+	if repo.Active && !repo.Loaded { // Its host has yet to say so.
+		return nil, errNotLoaded
+	}
 	reply := repoStatus{DID: repo.DID, Active: repo.Active, Status: actor.PublicStatus(repo.Status)}
 	if repo.Active {
 		reply.Rev = repo.Rev
