@@ -40,7 +40,7 @@ type request struct {
 }
 
 func (s service) handler(method func(request) (any, error)) httpjson.Handler {
-	return func(r *http.Request) (any, error) {
+	return httpjson.WithPartial(func(r *http.Request) (any, error) {
 		collection, path, hasPath := strings.Cut(r.FormValue("source"), ":")
 		path = cmp.Or(path, keyPath)
 		subject, source := []byte(r.FormValue("subject")), []byte(collection+":"+path)
@@ -64,7 +64,7 @@ func (s service) handler(method func(request) (any, error)) httpjson.Handler {
 				return nil, err
 			}
 		}
-	}
+	})
 }
 
 // totals counts a list's links, and the accounts that they are from.

@@ -38,7 +38,7 @@ func (c client) open(ctx context.Context, method, path string, in any) (io.ReadC
 		return nil, fmt.Errorf("no answer from %s; is a node running there? Name another with --node: %w", req.URL.Host, errors.Unwrap(err))
 	}
 	if resp.StatusCode == http.StatusOK {
-		return resp.Body, nil
+		return openReply{resp.Body, resp.Header}, nil
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode == http.StatusUnauthorized {
@@ -51,6 +51,12 @@ func (c client) open(ctx context.Context, method, path string, in any) (io.ReadC
 		err = notBackedUp{err}
 	}
 	return nil, err
+}
+
+// openReply is what open returns.
+type openReply struct {
+	io.ReadCloser
+	header http.Header
 }
 
 // refusal is the error of a request that the node has turned down. After any other, it may have done some of it.

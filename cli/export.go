@@ -14,11 +14,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/bucket"
 	"github.com/larkfeed/atmirror/internal/export"
 	"github.com/larkfeed/atmirror/internal/export/files"
@@ -51,6 +53,8 @@ type manifest struct {
 	Consumer    string   `json:"consumer,omitempty"`
 	Detail      string   `json:"detail,omitempty"`
 	Cursor      string   `json:"cursor,omitempty"`
+	// Partial has the reasons why it may lack something.
+	Partial []string `json:"partial,omitempty"`
 }
 
 // exportTarget is where an export goes.
@@ -100,6 +104,9 @@ func (c *exportCmd) Run(ctx context.Context, out io.Writer) (err error) {
 	if err == nil {
 		_, err = fmt.Fprintf(out, "Wrote %s records of %s repos to %s in %v.\n", humanize.Comma(m.Records), humanize.Comma(m.Repos), to.name, time.Since(began).Round(time.Millisecond))
 	}
+	if err == nil && m.Partial != nil {
+		_, err = fmt.Fprintf(out, "The export is partial (%s), as %s says. `atmirror status` shows what the mirror lacks.\n", strings.Join(m.Partial, ", "), manifestName)
+	}
 	if err == nil && c.Consumer != "" {
 		query := url.Values{"cursor": {m.Cursor}, "detail": {m.Detail}, "collections": m.Collections}
 		_, err = fmt.Fprintf(out, "The feed goes on from there at /v1/feed/%s?%s\n", consumer, query.Encode())
@@ -131,6 +138,9 @@ func (c *exportCmd) download(ctx context.Context, to *exportTarget, consumer str
 		return m, false, err
 	}
 	defer frames.Close()
+	if reasons := frames.(openReply).header.Get(httpjson.PartialHeader); reasons != "" {
+		m.Partial = strings.Split(printable(reasons), ", ")
+	}
 	defer context.AfterFunc(ctx, stop)()
 	silence.Stop()
 	options := files.Options{Workers: cmp.Or(c.Workers, runtime.GOMAXPROCS(0)), Zstd: c.Zstd, Finished: to.finished}

@@ -60,6 +60,7 @@ func (fn Handler) Within(timeout time.Duration) http.HandlerFunc {
 		} else if reply, err := fn(r); err != nil {
 			WriteError(w, err)
 		} else {
+			markPartial(w, r)
 			Write(w, http.StatusOK, reply)
 		}
 	}

@@ -58,13 +58,15 @@ func (s service) account(r *http.Request) (any, error) {
 	if err == nil {
 		a.DisplayName, _ = profile[0].Record.Text("displayName")
 		a.Description, _ = profile[0].Record.Text("description")
-	} else if !errors.Is(err, atmirror.ErrNotKept) {
+	} else if !errors.Is(err, atmirror.ErrNotKept) && !errors.Is(err, atmirror.ErrNotFetched) {
 		return nil, err
 	}
 
 	entries, err := s.reader.ListRecords(ctx, did, posts, "", accountPosts, true)
 	if errors.Is(err, atmirror.ErrNotKept) {
 		a.Posts, err = nil, nil
+	} else if errors.Is(err, atmirror.ErrNotFetched) { // The answer says that it is partial.
+		err = nil
 	}
 	if n := len(entries); n > 0 && err == nil {
 		var older []atmirror.Entry

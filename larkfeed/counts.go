@@ -88,11 +88,11 @@ func (s service) count(ctx context.Context, asked subjects) (counts, error) {
 		return counts{}, err
 	}
 	byDID := subjects{names[:len(asked.Posts)], names[len(asked.Posts):], asked.Collections}
+	kept := s.engine.Collections(ctx) // First, so that the read notices any change which this has seen.
 	sums, err := inOneVersion(ctx, s.reader, func(a app) ([]int64, error) { return s.reader.Sum(ctx, byDID.keys(a)) })
 	if err != nil {
 		return counts{}, err
 	}
-	kept := s.engine.Collections(ctx)
 	next := func(collection string) (n count) {
 		n, sums = countOf(kept, collection, sums[0]), sums[1:]
 		return n

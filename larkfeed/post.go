@@ -3,6 +3,8 @@ package larkfeed
 import (
 	"cmp"
 	"context"
+	"errors"
+	"iter"
 
 	"github.com/larkfeed/atmirror"
 )
@@ -37,11 +39,32 @@ func (s service) each(ctx context.Context, uris []string, fn func(i int, p *post
 		return err
 	}
 	i := 0
-	for entry, err := range s.reader.EachRecord(ctx, refs) {
+	for entry, err := range s.fetchedRecords(ctx, refs) {
 		if err = cmp.Or(err, ctx.Err()); err != nil || !entry.CID.IsZero() && !isLabelled(refs[i].DID, entry) && !fn(i, newPost(refs[i].DID, entry)) {
 			return err
 		}
 		i++
 	}
 	return nil
+}
+
+// fetchedRecords is EachRecord, with the zero entry for a record that a change of collections has yet to bring.
+func (s service) fetchedRecords(ctx context.Context, refs []atmirror.RecordRef) iter.Seq2[atmirror.Entry, error] {
+	return func(yield func(atmirror.Entry, error) bool) {
+		// One such record fails its whole batch, so batches begin again at one.
+		for rest, size := refs, len(refs); len(rest) > 0; {
+			batch := first(rest, size)
+			size = 2 * len(batch)
+			for entry, err := range s.reader.EachRecord(ctx, batch) {
+				if errors.Is(err, atmirror.ErrNotFetched) {
+					if size, err = 1, nil; len(batch) > 1 {
+						break
+					}
+				}
+				if rest = rest[1:]; !yield(entry, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
 }

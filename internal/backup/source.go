@@ -246,6 +246,8 @@ func (s *Source) serveDump(ctx context.Context, shard int, req dumpRequest, w io
 		return replica.ErrNotLeader
 	} else if err := lead.Confirm(ctx); err != nil {
 		return err
+	} else if err := s.awaitWhole(ctx, shard); err != nil {
+		return err
 	}
 	var base *shardbackup.Note
 	if len(req.Note) > 0 {

@@ -38,10 +38,15 @@ type Recovered struct {
 	Witness bool `json:"witness,omitempty"`
 	// Lacks says what the refill could not get back, until the operator accepts that.
 	Lacks string `json:"lacks,omitempty"`
+	// Accepted is set from then on, until it is all back. It needs [version.Sixth].
+	Accepted bool `json:"accepted,omitempty"`
 }
 
 // Partial reports whether the shard may lack repos that it had, and nobody has accepted that.
 func (r Recovered) Partial() bool { return r.Refilling || r.Lacks != "" }
+
+// Short is Partial, whether or not that has been accepted.
+func (r Recovered) Short() bool { return r.Partial() || r.Accepted }
 
 // Outdated reports whether the shard's rows may still have what the mirror has since changed, such as its scope.
 func (r Recovered) Outdated() bool { return r.Closed && r.Refilling }
@@ -104,7 +109,7 @@ func (r *recovery) apply(l *layout) {
 	for _, f := range r.Forks {
 		if l.Place[f.Shard] = []NodeID{f.Node}; f.Shard != l.metaSlot() {
 			last := l.Recovered[f.Shard]
-			l.Recovered[f.Shard] = Recovered{At: r.At, Date: r.Date, Count: last.Count + 1, Closed: true, Witness: slices.Contains(r.Witnesses, f.Shard), Refilling: last.Refilling || !f.HasCopy, Lacks: last.Lacks}
+			l.Recovered[f.Shard] = Recovered{At: r.At, Date: r.Date, Count: last.Count + 1, Closed: true, Witness: slices.Contains(r.Witnesses, f.Shard), Refilling: last.Refilling || !f.HasCopy, Lacks: last.Lacks, Accepted: last.Accepted}
 		}
 	}
 }
@@ -200,6 +205,9 @@ func (l *layout) endRecovery(shards map[int]Recovered) {
 	l.Recovered = maps.Clone(l.Recovered)
 	for shard, ended := range shards {
 		if r := l.Recovered[shard]; r.At == ended.At && r.At != 0 {
+			if !r.Closed && !ended.Partial() {
+				r.Accepted = ended.Accepted && (r.Accepted || r.Partial())
+			}
 			if r.Refilling || ended.Lacks == "" {
 				r.Lacks = ended.Lacks
 			}
@@ -216,7 +224,7 @@ func (l *layout) lossProblems() []string {
 	if len(short) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("shards %v were recovered only in part, so the apps' answers may be short, and exports are refused until `cluster recover --accept-partial`; in shard %d %s",
+	return []string{fmt.Sprintf("shards %v were recovered only in part, so the apps' reads, listings, exports and backups fail until the rest is back, or until `cluster recover --accept-partial`; in shard %d %s",
 		short, short[0], l.Recovered[short[0]].Lacks)}
 }
 

@@ -16,12 +16,17 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
-const refillPoll = 2 * time.Second
+const (
+	refillPoll = 2 * time.Second
+	// lackPoll spaces the searches for what a refill has gone without.
+	lackPoll = time.Minute
+)
 
 // refills tells when a shard that was recovered from a backup, or from nothing, has all that the hosts can give it.
-// It waits only so long for a host or a repo that fails. What it goes on without is noted in the layout, and so on every node's status.
+// It waits only so long for a host or a repo that fails. What it goes without is noted in the layout, until that is back too.
 type refills struct {
 	n        *Node
 	named    *rpc.Method[int, map[string]bool]
@@ -44,15 +49,15 @@ func (n *Node) registerRefills() *refills {
 		})
 	})
 	f.relisted = rpc.Register(n.cluster.Calls(), "refill.relisted", rpc.Leader, func(ctx context.Context, s int, key string) (hosts.Relisting, error) {
-		if _, regained := f.regained.Load(s); !regained && n.cluster.Recovered(s).Refilling {
+		if _, regained := f.regained.Load(s); !regained && n.cluster.Recovered(s).Short() {
 			return hosts.Relisting{}, fmt.Errorf("shard %d has yet to learn which hosts it owns", s)
 		}
-		return n.hosts.Relisted(ctx, s, key, n.cluster.Recovered(s).Partial())
+		return n.hosts.Relisted(ctx, s, key, n.cluster.Recovered(s).Short())
 	})
 	f.reaches = rpc.Register(n.cluster.Calls(), "refill.reaches", rpc.Leader, n.hosts.Reaches)
 	f.awaited = rpc.Register(n.cluster.Calls(), "refill.awaited", rpc.Leader, func(_ context.Context, s int, _ none) (string, error) {
 		if r := n.cluster.Recovered(s); !r.Refilling && r.Lacks != "" {
-			return "apps read it, but " + r.Lacks, nil
+			return r.Lacks, nil
 		}
 		what, _ := f.waitsFor.LoadOrStore(s, "it has yet to find its place in a relay's stream")
 		return what.(string), nil
@@ -78,7 +83,7 @@ func (f *refills) describe(ctx context.Context) (map[int]string, error) {
 	return f.awaited.CallEach(ctx, shards)
 }
 
-// accept takes the open shards for whole.
+// accept lets the open shards be read as they are.
 func (f *refills) accept(ctx context.Context) error {
 	ended := map[int]cluster.Recovered{}
 	for _, s := range f.n.PartialShards() {
@@ -86,36 +91,49 @@ func (f *refills) accept(ctx context.Context) error {
 		if r.Closed {
 			return fmt.Errorf("%w: shard %d is still being recovered: finish that first", cluster.ErrRefused, s)
 		}
-		ended[s] = cluster.Recovered{At: r.At}
+		ended[s] = cluster.Recovered{At: r.At, Accepted: f.n.cluster.ActiveVersion() >= version.Sixth}
 	}
 	return f.n.cluster.EndRecovery(ctx, ended)
 }
 
 // await runs on a shard's leader. Its successor begins again, but the listings that this one has ordered still count.
 func (f *refills) await(s int, l *shard.Leader) {
-	ctx, recovered := l.Context(), f.n.cluster.Recovered(s)
-	if !recovered.Refilling {
-		return
-	}
 	defer f.regained.Delete(s)
 	defer f.waitsFor.Delete(s)
-	refill := l.BeginRefill()
+	for recovered := f.n.cluster.Recovered(s); f.n.cluster.Recovered(s).Short(); {
+		if f.pass(s, l, recovered); !syncx.Sleep(l.Context(), lackPoll) {
+			return
+		}
+	}
+}
+
+// pass goes through the hosts and the shard's repos once, and notes what is missing.
+func (f *refills) pass(s int, l *shard.Leader, recovered cluster.Recovered) {
+	ctx, refill := l.Context(), l.BeginRefill()
 	var unlisted []string
 	for _, step := range []func() error{
 		func() error { return f.regain(ctx, s) },
 		func() (err error) {
-			unlisted, err = f.relist(ctx, fmt.Sprint(s, recovered.At), refill)
+			unlisted, err = f.relist(ctx, s, fmt.Sprint(s, recovered.At), refill)
 			return err
 		},
 		func() error {
 			return refill.Advance(ctx, func(names []string) (map[string]hosts.Reach, error) { return f.reachOf(ctx, names) })
 		},
 		func() error {
-			return f.n.cluster.EndRecovery(ctx, map[int]cluster.Recovered{s: {At: recovered.At, Lacks: describeLack(unlisted, refill)}})
+			lacks := describeLack(unlisted, refill)
+			if lacks != "" && !f.n.cluster.Recovered(s).Refilling {
+				return nil
+			}
+			return f.n.cluster.EndRecovery(ctx, map[int]cluster.Recovered{s: {At: recovered.At, Lacks: lacks}})
 		},
 	} {
 		for err := step(); err != nil || ctx.Err() != nil; err = step() {
-			if f.waitsFor.Store(s, fmt.Sprint(err)); !syncx.Sleep(ctx, refillPoll) || !f.n.cluster.Recovered(s).Refilling {
+			poll := lackPoll
+			if f.n.cluster.Recovered(s).Refilling {
+				poll = refillPoll
+			}
+			if f.waitsFor.Store(s, fmt.Sprint(err)); !syncx.Sleep(ctx, poll) || !f.n.cluster.Recovered(s).Short() {
 				return
 			}
 		}
@@ -137,6 +155,8 @@ func describeLack(unlisted []string, refill *shard.Refill) string {
 func (f *refills) regain(ctx context.Context, s int) error {
 	if f.n.cluster.Recovered(s).Closed {
 		return errors.New("`cluster recover` has yet to finish")
+	} else if _, again := f.regained.Load(s); again && !f.n.cluster.Recovered(s).Refilling {
+		return nil
 	}
 	parts, err := f.named.CallAll(ctx, s)
 	if err != nil {
@@ -157,7 +177,7 @@ func (f *refills) regain(ctx context.Context, s int) error {
 
 // relist succeeds once every host has been listed or given up, and has those questioned that cannot be listed.
 // It returns those whose repos may be missing.
-func (f *refills) relist(ctx context.Context, key string, refill *shard.Refill) ([]string, error) {
+func (f *refills) relist(ctx context.Context, s int, key string, refill *shard.Refill) ([]string, error) {
 	parts, err := f.relisted.CallAll(ctx, key)
 	var all hosts.Relisting
 	for _, part := range parts {
@@ -172,6 +192,8 @@ func (f *refills) relist(ctx context.Context, key string, refill *shard.Refill) 
 		return nil, fmt.Errorf("%d hosts have yet to be listed, such as %s", all.Awaited, all.Example)
 	case all.RelaysReading > 0 || all.RelaysRead == 0 && len(f.n.hosts.Relays()) > 0:
 		return nil, errors.New("a relay's list of repos has yet to be read")
+	case len(all.Missed) > 0 && !f.n.cluster.Recovered(s).Refilling: // That much is known.
+		return nil, fmt.Errorf("%d hosts could not be listed", len(all.Missed))
 	}
 	for _, host := range all.Unlistable {
 		if err := refill.Question(ctx, host); err != nil {

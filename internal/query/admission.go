@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/memory"
@@ -28,8 +29,11 @@ const (
 
 type requestKey struct{}
 
-// request is guarded by the lock of turns.
 type request struct {
+	noted atomic.Bool
+	gaps  atomic.Uint32
+
+	// The rest is guarded by the lock of turns.
 	stranger                bool
 	waiting, begun, dropped bool
 	firstQueued             time.Time

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -57,21 +58,23 @@ func (q *Service) findApp(v store.View, ref AppRef) (store.App, error) {
 // completeApp is findApp for a read of the app's state.
 func (q *Service) completeApp(v store.View, ref AppRef) (store.App, error) {
 	a, err := q.findApp(v, ref)
-	if err == nil && (!a.Complete || q.cluster.Recovered(int(v.Shard)).Refilling) {
+	if err == nil && !a.Complete {
 		err = ErrLoading
 	}
-	return a, err
+	return a, cmp.Or(q.lost(int(v.Shard)), err)
 }
 
 // onApp registers a linearizable read of an app's state, whose answer seldom exceeds usual bytes.
 func onApp[T, Resp any](q *Service, name string, usual func(T) int, fn func(store.View, store.App, T, *room) (Resp, error)) sizedMethod[appRequest[T], Resp] {
-	return registerSized(q, name, costly, func(r appRequest[T]) int { return usual(r.Arg) }, func(v store.View, r appRequest[T], room *room) (resp Resp, _ error) {
+	m := registerSized(q, name, costly, func(r appRequest[T]) int { return usual(r.Arg) }, func(v store.View, r appRequest[T], room *room) (resp Resp, _ error) {
 		a, err := q.completeApp(v, r.App)
 		if err != nil {
 			return resp, err
 		}
 		return fn(v, a, r.Arg, room)
 	})
+	m.before = q.noteGaps
+	return m
 }
 
 // readSums gives the shares of all the shards that it can answer for as those of the first of them. They all have one request.

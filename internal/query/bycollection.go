@@ -9,7 +9,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -33,7 +32,7 @@ type byCollectionAnswer struct {
 }
 
 func (q *Service) findByCollection(v store.View, r byCollectionRequest) (a byCollectionAnswer, err error) {
-	if err := keptCheck(v)(r.Collection); err != nil {
+	if err := cmp.Or(keptCheck(v)(r.Collection), q.lost(int(v.Shard))); err != nil {
 		return a, err
 	}
 	looked := 0
@@ -50,12 +49,10 @@ func (q *Service) findByCollection(v store.View, r byCollectionRequest) (a byCol
 	return a, cmp.Or(err, scanErr)
 }
 
-// hasCollection reports whether a repo is served, and has a record of the collection.
+// hasCollection reports whether a repo is served and sound, and has a record of the collection.
 func (q *Service) hasCollection(v store.View, did string, s *actor.State, collection string) (has bool, err error) {
-	if !s.Active() || !s.Loaded() {
+	if !s.Served() || s.Damaged {
 		return false, nil
-	} else if s.Damaged {
-		return false, scrub.ErrRepairing
 	}
 	err = q.scrub.ReadCopy(int(v.Shard), did, func() error {
 		for e, err := range v.Records(s.Copy, collection+"/", collection+"0", false) { // '0' follows '/'
@@ -71,6 +68,7 @@ func (q *Service) hasCollection(v store.View, did string, s *actor.State, collec
 // ListReposByCollection returns the active repos after a cursor that have a record of
 // the collection, and the next cursor. A page can be short or empty: only the cursor "" is the end.
 func (q *Service) ListReposByCollection(ctx context.Context, collection, cursor string, limit int) (dids []string, next string, err error) {
+	q.noteGaps(ctx)
 	s, err := q.shardOfCursor(cursor)
 	for began := time.Now(); err == nil && s < q.cluster.Shards(); {
 		var found byCollectionAnswer
@@ -80,6 +78,9 @@ func (q *Service) ListReposByCollection(ctx context.Context, collection, cursor 
 		} else if len(dids) == limit || time.Since(began) > searchFor {
 			break
 		}
+	}
+	if err == nil {
+		requestOf(ctx).note(q.Gaps()) // The search itself may have found a repo damaged.
 	}
 	return dids, cursor, err
 }

@@ -56,6 +56,7 @@ type mirrorReads struct {
 	listRepos    *rpc.Method[listReposRequest, []RepoInfo]
 	byCollection *rpc.Method[byCollectionRequest, byCollectionAnswer]
 	export       *rpc.Stream[exportRequest]
+	censuses     *censuses
 }
 
 // RecordRef names a record.
@@ -100,10 +101,11 @@ func (q *Service) registerMirrorReads() mirrorReads {
 				}
 				return len(repos) < r.Limit
 			})
-			return repos, err
+			return repos, cmp.Or(q.lost(int(v.Shard)), err)
 		}),
 		byCollection: OnReplica(q.views, "repo.byCollection", q.findByCollection),
 		export:       rpc.RegisterStream(q.cluster.Calls(), "repo.export", rpc.AnyReplica, q.serveExport),
+		censuses:     new(censuses),
 	}
 }
 
@@ -127,6 +129,8 @@ func served(v store.View, did string) (actor.State, error) {
 		return s, ErrNotLoaded
 	case s.Damaged:
 		return s, scrub.ErrRepairing
+	case returning(&s):
+		return s, errReturning
 	}
 	return s, nil
 }
@@ -135,7 +139,7 @@ func served(v store.View, did string) (actor.State, error) {
 func (q *Service) readCopy(v store.View, did string, read func(*actor.State) error) error {
 	s, err := served(v, did)
 	if err != nil {
-		return err
+		return q.unlessLost(int(v.Shard), err)
 	}
 	return q.scrub.ReadCopy(int(v.Shard), did, func() error { return read(&s) })
 }
@@ -262,6 +266,7 @@ func (q *Service) ListRepos(ctx context.Context, cursor string, limit int) (repo
 	if err != nil {
 		return nil, "", err
 	}
+	q.noteGaps(ctx)
 	for limit = pageSize(limit); s < q.cluster.Shards(); s, cursor = s+1, "" {
 		page, err := readShard(ctx, q.gate, q.calls.listRepos, s, listReposRequest{cursor, limit - len(repos)})
 		if err != nil {

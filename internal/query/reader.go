@@ -103,6 +103,7 @@ func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.q.noteGaps(ctx)
 	claim, size := memory.ClaimOf(ctx), int64(8*len(keys)*r.q.cluster.Shards())
 	if err := r.q.gate.reserve(ctx, size, r.q.allShards); err != nil {
 		return nil, err
@@ -174,4 +175,6 @@ func (r *Reader) ListRecords(ctx context.Context, did, collection, afterRKey str
 }
 
 // Repo describes a repo.
-func (r *Reader) Repo(ctx context.Context, did string) (RepoInfo, error) { return r.q.Repo(ctx, did) }
+func (r *Reader) Repo(ctx context.Context, did string) (RepoInfo, error) {
+	return r.q.ShownRepo(ctx, did)
+}

@@ -119,7 +119,9 @@ func describeRepo(did string, s *actor.State) RepoInfo {
 	default:
 		info.State, info.Why = StateDesynchronized, whyBehind(s)
 	}
-	if s.Lacks() {
+	if returning(s) {
+		info.Why = whyReturning
+	} else if s.Lacks() {
 		info.Why = cmp.Or(info.Why, "its records of newly kept collections have yet to be fetched")
 	}
 	if info.State != StateSynchronized {

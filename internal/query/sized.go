@@ -56,7 +56,8 @@ type sizedMethod[Req, Resp any] struct {
 	turns  *turns
 	effort effort
 	method *rpc.Method[sizedRequest[Req], sizedAnswer[Resp]]
-	usual  func(Req) int // the bytes that an answer seldom exceeds
+	usual  func(Req) int         // the bytes that an answer seldom exceeds
+	before func(context.Context) // if set, it runs on the caller's node once a read is admitted
 }
 
 func registerSized[Req, Resp any](q *Service, name string, e effort, usual func(Req) int, read func(store.View, Req, *room) (Resp, error)) sizedMethod[Req, Resp] {
@@ -84,7 +85,7 @@ func registerSized[Req, Resp any](q *Service, name string, e effort, usual func(
 			})
 		})
 	}
-	return sizedMethod[Req, Resp]{q.gate, q.turns, e, rpc.RegisterJoint(q.cluster.Calls(), name, handler), usual}
+	return sizedMethod[Req, Resp]{q.gate, q.turns, e, rpc.RegisterJoint(q.cluster.Calls(), name, handler), usual, nil}
 }
 
 // Call asks one shard.
@@ -106,6 +107,9 @@ func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req
 			return nil, err
 		}
 		defer done()
+	}
+	if m.before != nil {
+		m.before(ctx)
 	}
 	claim := memory.ClaimOf(ctx)
 	asking := make(map[int]sizedRequest[Req], len(reqs))

@@ -138,6 +138,7 @@ func (r *Reader) Top(ctx context.Context, ranking Ranking) (Top, error) {
 	if ranking.Size < 1 || ranking.Size > MaxRanked {
 		return Top{}, fmt.Errorf("%w ranking: its size must be from 1 to %d, not %d", ErrInvalid, MaxRanked, ranking.Size)
 	}
+	r.q.noteGaps(ctx)
 	ref, err := r.app(ctx)
 	if err != nil {
 		return Top{}, err

@@ -11,12 +11,15 @@ import (
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/export"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 func (s *Server) export(w http.ResponseWriter, r *http.Request) {
 	options, err := s.exportOptions(r)
 	var sub *feed.Subscription
+	var gaps query.Gaps
 	if err == nil {
+		gaps = s.node.Gaps()
 		sub, err = s.Feed.Open(r.Context(), options)
 	}
 	if err != nil {
@@ -24,6 +27,9 @@ func (s *Server) export(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer sub.Close()
+	if gaps != 0 {
+		w.Header().Set(httpjson.PartialHeader, gaps.String())
+	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	err = export.Send(sub, s.Feed.Scope(options.Name, feed.Part{}), func(frame []byte) error {
 		_, err := w.Write(frame)

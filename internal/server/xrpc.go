@@ -81,7 +81,7 @@ func (s *Server) listRepos(r *http.Request) (any, error) {
 }
 
 func (s *Server) getLatestCommit(r *http.Request) (any, error) {
-	repo, err := readRepo(s, r, "did", s.node.Repo)
+	repo, err := readRepo(s, r, "did", s.node.ShownRepo)
 	switch {
 	case err != nil:
 	case !repo.Active:
@@ -93,7 +93,7 @@ func (s *Server) getLatestCommit(r *http.Request) (any, error) {
 }
 
 func (s *Server) getRepoStatus(r *http.Request) (any, error) {
-	repo, err := readRepo(s, r, "did", s.node.Repo)
+	repo, err := readRepo(s, r, "did", s.node.ShownRepo)
 	if repo.Active && !repo.Loaded { // Its host has yet to say so.
 		return nil, errNotLoaded
 	}

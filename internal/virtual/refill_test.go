@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -24,7 +25,8 @@ type refillStory struct {
 	waitsFor string        // what the mirror says while the fault lasts, if it waits
 	lasts    time.Duration // at least
 	ends     func(a *archived) (short bool)
-	lacks    string // what the mirror says that it has gone on without
+	lacks    string // what the mirror says that it could not get back
+	then     func(a *archived) (short bool)
 }
 
 var refillStories = []refillStory{
@@ -33,9 +35,11 @@ var refillStories = []refillStory{
 	{faults: []string{"host-down"}, waitsFor: "hosts have yet to be listed", lasts: 20 * time.Second, ends: acceptPartial},
 	{faults: []string{"account-503"}, backup: true, waitsFor: "repos have yet to be fetched", lasts: 20 * time.Second, ends: mend},
 	{faults: []string{"unlisted", "relay-list-500"}, waitsFor: "relay's list of repos", lasts: 20 * time.Second, ends: mend},
-	{faults: []string{"account-503"}, waitsFor: "repos have yet to be fetched", lasts: time.Minute, ends: persist, lacks: "1 repos could not be fetched"},
-	{faults: []string{"host-down"}, waitsFor: "hosts have yet to be listed", lasts: 14 * time.Minute, ends: persist, lacks: "1 hosts could not be listed"},
-	{faults: []string{"host-down"}, alone: true, waitsFor: "hosts have yet to be listed", lasts: 14 * time.Minute, ends: persist, lacks: "1 hosts could not be listed"},
+	{faults: []string{"account-503"}, waitsFor: "repos have yet to be fetched", lasts: time.Minute, ends: persist, lacks: "1 repos could not be fetched", then: acceptPartial},
+	{faults: []string{"host-down"}, waitsFor: "hosts have yet to be listed", lasts: 14 * time.Minute, ends: persist, lacks: "1 hosts could not be listed", then: acceptPartial},
+	{faults: []string{"host-down"}, alone: true, waitsFor: "hosts have yet to be listed", lasts: 14 * time.Minute, ends: persist, lacks: "1 hosts could not be listed", then: acceptPartial},
+	{faults: []string{"account-503"}, waitsFor: "repos have yet to be fetched", lasts: time.Minute, ends: persist, lacks: "1 repos could not be fetched", then: mend},
+	{faults: []string{"host-down"}, waitsFor: "hosts have yet to be listed", lasts: 14 * time.Minute, ends: persist, lacks: "1 hosts could not be listed", then: mend},
 }
 
 func persist(*archived) bool { return true }
@@ -100,26 +104,49 @@ func TestRefillChild(t *testing.T) {
 			require.Contains(t, fmt.Sprint(report.Refilling), story.waitsFor)
 			short = story.ends(a)
 		}
+		if story.lacks != "" {
+			a.requireLack(story.lacks, a.did(victim)[0])
+			short = story.then(a)
+		}
 		count := a.firstCount(pick(story.waitsFor == "", 20*time.Second, 10*time.Minute))
 		require.True(t, (count == want && isCurrent()) != short, "the count is %d, of %d", count, want)
-		a.requireLack(story.lacks)
+		require.Empty(t, node.PartialShards())
+		require.Empty(t, a.awaitBalance().Problems)
+		saysLoss := func() bool { return slices.Contains(node.Gaps().Names(), "loss") }
+		require.Equal(t, short, saysLoss())
+		if short {
+			mend(a)
+			a.within(time.Hour, "the end of the loss", func() bool { return !saysLoss() })
+			require.Equal(t, want, a.firstCount(time.Second))
+		}
 	})
 }
 
-// requireLack checks that the mirror says what its shards lack, until that is accepted.
-func (a *archived) requireLack(lacks string) {
+// requireLack checks that the mirror comes to say what its shards lack, and even then gives nothing short.
+func (a *archived) requireLack(lacks, lost string) {
 	a.t.Helper()
-	node := a.nodes[0]
-	if lacks != "" {
-		require.NotEmpty(a.t, node.PartialShards())
-		require.Contains(a.t, fmt.Sprint(a.awaitBalance().Problems), lacks)
-		report, err := node.Recover(a.ctx, engine.Recovery{})
-		require.NoError(a.t, err)
-		require.Contains(a.t, fmt.Sprint(report.Refilling), lacks)
-		acceptPartial(a)
-	}
-	require.Empty(a.t, node.PartialShards())
-	require.Empty(a.t, a.awaitBalance().Problems)
+	t, node := a.t, a.nodes[0]
+	a.within(10*time.Minute, "the refill", func() bool { return !node.Cluster().Recovered(node.Cluster().ShardOf(lost)).Refilling })
+	require.NotEmpty(t, node.PartialShards())
+	require.Contains(t, fmt.Sprint(a.awaitBalance().Problems), lacks)
+	report, err := node.Recover(a.ctx, engine.Recovery{})
+	require.NoError(t, err)
+	require.Contains(t, fmt.Sprint(report.Refilling), lacks)
+
+	time.Sleep(8 * time.Minute) // The shard searches again meanwhile.
+	reader := node.Reader("hoard")
+	_, err = reader.Sum(a.ctx, [][]byte{[]byte("records")})
+	assert.ErrorIs(t, err, query.ErrLoading, "Sum")
+	_, err = reader.Records(a.ctx, []query.RecordRef{{DID: lost, Path: "app.bsky.feed.post/a"}})
+	assert.ErrorIs(t, err, query.ErrLoading, "Records")
+	_, err = reader.Repo(a.ctx, lost)
+	assert.ErrorIs(t, err, query.ErrLoading, "Repo")
+	_, _, err = node.ListRepos(a.ctx, "", 1000)
+	assert.ErrorIs(t, err, query.ErrLoading, "ListRepos")
+	_, _, err = node.ListReposByCollection(a.ctx, "app.bsky.feed.post", "", 1000)
+	assert.ErrorIs(t, err, query.ErrLoading, "ListReposByCollection")
+	_, err = node.Backups().Save(a.ctx, folder, false)
+	require.ErrorContains(t, err, "--accept-partial", "Save")
 }
 
 // firstCount returns the first answer that is no error.

@@ -8,7 +8,7 @@ import { api, button, byID, duration, el, fill, keepFresh, keyed, link, meter, n
  * @typedef {{likes: Count, reposts: Count}} Reactions
  * @typedef {{kind: string, did: string, uri: string, reply?: Post}} Reaction
  * @typedef {{top: Post[], topAsOf?: string, latest: Post[], hashtags: {tag: string, posts: number}[], sampled: number}} FrontPage
- * @typedef {{did: string, handle?: string, handleCheck?: "verified" | "invalid" | "unchecked", displayName?: string, description?: string, records: number, followers: Count, posts?: Post[], morePosts?: boolean}} Account
+ * @typedef {{did: string, handle?: string, handleCheck?: "verified" | "invalid" | "unchecked", displayName?: string, description?: string, records: number, followers: Count, posts?: Post[], morePosts?: boolean, partial?: string[]}} Account
  */
 
 const totals = { posts: "app.bsky.feed.post", likes: "app.bsky.feed.like", reposts: "app.bsky.feed.repost", follows: "app.bsky.graph.follow" };
@@ -200,9 +200,13 @@ function moreButton(at, listed, cursor, visible = listed) {
  * @returns {Promise<Child[]>}
  */
 async function searchView(q, at) {
+  let keepsNone = false;
   /** @type {{posts: Post[], cursor?: string}} */
-  const found = await fetchList("/larkfeed/search", { q }, "posts", at);
-  const keepsNone = !found.posts.length && (await api("/larkfeed/counts", { collections: [totals.posts] })).collections[totals.posts] === null;
+  const found = await fetchList("/larkfeed/search", { q }, "posts", at).catch((/** @type {Error} */ error) => {
+    if (error.name !== "CollectionNotMirrored") throw error;
+    keepsNone = true;
+    return { posts: [] };
+  });
   const empty = keepsNone ? noPostsKept : found.cursor ? "No recent post has all of this." : "No post has all of this.";
   return [
     el("h2", `Posts with “${q}”`),
@@ -255,7 +259,8 @@ async function accountView(name) {
     el("p.text", a.description),
     el("div.reactions.muted", tally("followers", a.followers), tally("records", a.records), link(`/status/${place("repo", did)}`, "Sync state"))));
   const more = a.morePosts && el("div.more", note(`The list stops after the newest ${number(a.posts?.length ?? 0)} posts.`));
-  return [profile, ...(await postList(a.posts ?? [], a.posts ? "No posts." : noPostsKept)), more];
+  const noPosts = a.partial?.includes("collections") ? "No posts have been fetched so far." : "No posts.";
+  return [profile, ...(await postList(a.posts ?? [], a.posts ? noPosts : noPostsKept)), more];
 }
 
 /**

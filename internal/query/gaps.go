@@ -1,0 +1,149 @@
+package query
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Gaps are the reasons why an answer about many repos may lack something.
+type Gaps uint32
+
+const (
+	gapUnloaded    Gaps = 1 << iota // repos wait for their first load
+	gapCollections                  // a change of collections is under way
+	gapParked                       // repos are damaged, or held back by an app's failure
+	gapLoss                         // the operator has accepted a loss
+	gapUnknown                      // some shard has not said
+)
+
+var gapNames = []string{"unloaded", "collections", "parked", "loss", "unknown"}
+
+// Names returns nil for a whole answer.
+func (g Gaps) Names() (names []string) {
+	for i, name := range gapNames {
+		if g&(1<<i) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (g Gaps) String() string { return strings.Join(g.Names(), ", ") }
+
+const (
+	// censusLastsPerShard bounds the reads of shards' headers to 500 a second, however many requests there are.
+	censusLastsPerShard = 2 * time.Millisecond
+	censusPatience      = time.Second
+)
+
+// A census is one reading of all the shards' gaps.
+type census struct {
+	began time.Time
+	done  chan struct{}
+
+	gaps  Gaps
+	kept  Kept
+	until time.Time
+}
+
+func (c *census) expired() bool {
+	select {
+	case <-c.done:
+		return time.Now().After(c.until)
+	default:
+		return false
+	}
+}
+
+// censuses lets a node's requests share the latest.
+type censuses struct {
+	mu     sync.Mutex
+	latest *census
+}
+
+// censusAfter returns one that is recent, and began after a time.
+func (q *Service) censusAfter(t time.Time) *census {
+	all := q.calls.censuses
+	all.mu.Lock()
+	if c := all.latest; c != nil && c.began.After(t) && !c.expired() {
+		all.mu.Unlock()
+		<-c.done
+		return c
+	}
+	c := &census{began: time.Now(), done: make(chan struct{})}
+	all.latest = c
+	all.mu.Unlock()
+	defer close(c.done)
+	c.gaps, c.kept = q.readGaps()
+	c.until = time.Now().Add(max(time.Since(c.began), time.Duration(q.cluster.Shards())*censusLastsPerShard))
+	return c
+}
+
+func (q *Service) readGaps() (gaps Gaps, kept Kept) {
+	for s := range q.allShards {
+		if !q.cluster.Led(s) {
+			return gapUnknown, kept
+		} else if r := q.cluster.Recovered(s); r.Accepted {
+			gaps |= gapLoss
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), censusPatience) // It is not one client's.
+	defer cancel()
+	shards, err := q.calls.progress.CallAll(ctx, nil)
+	if err != nil {
+		return gapUnknown, kept
+	}
+	var repos Counts
+	for _, s := range shards {
+		repos.add(s.Header.Repos, 0)
+	}
+	if repos.Pending+repos.Failing > 0 || repos.Known == 0 && shards[0].Header.Scope != store.ChosenRepos {
+		gaps |= gapUnloaded
+	}
+	if repos.Parked > 0 {
+		gaps |= gapParked
+	}
+	if kept = keptBy(shards); kept.Changing {
+		gaps |= gapCollections
+	}
+	return gaps, kept
+}
+
+// Gaps returns those of the mirror as it is now.
+func (q *Service) Gaps() Gaps { return q.censusAfter(time.Now()).gaps }
+
+// noteGaps comes before each read of many repos. It does its work once for a request.
+func (q *Service) noteGaps(ctx context.Context) {
+	r := requestOf(ctx)
+	if r == nil || r.noted.Swap(true) {
+		return
+	}
+	c := q.censusAfter(time.Time{})
+	gaps := c.gaps
+	if len(c.kept.Collections) > 0 && !c.kept.Changing { // An order for more may have returned since. It reaches the first shard first.
+		if first, err := readShard(ctx, q.gate, q.calls.progress, 0, nil); err != nil {
+			gaps |= gapUnknown
+		} else if first.Header.FilterChange.Order != c.kept.Changes {
+			gaps |= gapCollections
+		}
+	}
+	r.note(gaps)
+}
+
+func (r *request) note(gaps Gaps) {
+	if r != nil {
+		r.gaps.Or(uint32(gaps))
+	}
+}
+
+// GapsOf returns those of the reads that were made with a context from ForRequest.
+func GapsOf(ctx context.Context) Gaps {
+	if r := requestOf(ctx); r != nil {
+		return Gaps(r.gaps.Load())
+	}
+	return 0
+}

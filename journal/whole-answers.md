@@ -1,0 +1,30 @@
+# Who says whether an answer is whole
+
+**The problem.** Each feature remembered by itself the states in which the mirror lacks data. Counts knew of a refill, but not of what it had gone without. Exports knew of both, but not of a change of collections. Listings and backups knew of none.
+Independent tests found six short answers with status 200 (K101, listed-3, listed-10, restore-14, restore-15, K116), and two failures where a marked answer would do (listed-8, pages-3).
+
+**The rule** is in docs/concepts.md. `Recovered.Partial` says what is lost, and `query/whole.go` applies it at each shard. `query/gaps.go` says what is not fetched yet, notes that on the request, and `httpjson` writes the header.
+
+## Options
+
+None of the rejected ones was built, and the cost of the chosen one has not been measured.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How a node learns of gaps | One reading of all shards' headers, shared by its requests for 2 ms a shard | A flag in each shard's answer is exact and needs no further round, but changes the encoding of every read, so it could not work before the raise. A reading for each request doubles its barriers. |
+| An order for more collections within those milliseconds | A mirror of some collections also asks the first shard, once a request | To ignore it: a count of 0 right after `collections set` would be unmarked. |
+| An export during a change of collections | It is marked | A refusal would never end while one host is dead. |
+| A backup of a shard that lacks what it had | It waits 20 s, and fails | To carry the state through the backup keeps backups going, and is the better end. It needs a field in files, archives, chains and salvages. The refusal also keeps a short backup from displacing the last whole one. |
+| A damaged repo in a listing by collection | Left out, and marked | To list it would be a guess. |
+| An account that returns | Reads of it wait for the replay | A mark would be on nearly every answer of a large mirror. |
+
+## What it costs
+
+- A recovery of a whole-network mirror meets dead hosts, so it needs `--accept-partial`. There is no backup until then.
+- A shard with a loss, accepted or not, asks the hosts' owners again each minute, and a new owner lists its hosts again.
+
+## What it leaves
+
+- A restore forgets the mark `loss`. A salvage, and a backup of stopped nodes, do not ask whether a shard is whole.
+- `unloaded` counts known repos. A first load that has caught up with an unfinished listing is unmarked.
+- `listRepos` calls a returning account active before the apps have it.
