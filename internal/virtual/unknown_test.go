@@ -17,7 +17,7 @@ func TestStoppedIsNotLiveChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
 		w := startWatched(ctx, t, 3, false)
 		w.awaitHealth()
-		w.awaitBalance(ctx, 0, time.Minute)
+		w.awaitBalance(ctx, 0, convergence)
 		w.awaitHealth()
 		for _, n := range w.nodes.nodes[1:] {
 			require.NoError(t, n.Kill())
