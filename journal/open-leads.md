@@ -1,50 +1,32 @@
 # Open leads
 
-Only restore-2, K137 and the seeds of K184 are fixed. Every other known bug is open, and most have no expected-failure test.
+`finds/` has the reports of independent, model-run tests, and their scripts. `bugs/` has what is fixed. Most open bugs have no expected-failure test.
 
-## Fixes that are written, but not applied
+## Open, worst first
 
-Apply each with `git am -3`, renew the pins, and delete the patch. None has had the full CI, a second reader or a tester.
+- **Recovery:** fixes-3 (a restore that mixes a salvage and a backup still has restore-7, 8 and 19). restore-13 remains if any repo has changed since the backup. K107 and K119 are fixed in part. K131 is not reproduced. No test lists what a node remembers of a shard.
+- **Orders:** two expected failures in `engine/lists_test.go`. A recovery with neither bucket nor list loses later tracks, and does not say so. The random stories change neither collections nor scope. `restore --check` reads the lists, with no test. fixes-7 is kept on purpose.
+- **Relays:** K168, streams-5, t-record-3 and 5, core-2, 5 and 6, K143, K150 to K158, K172, K173, K175, and the wait before a `did:web` is purged. The random test with and without a bad source is not written.
+- **Connectors:** sinks-6 and 7, outside-6, t-clients-1 to 3, t-record-9, conn-8, core-3, K102 to K105, K114, K115, K125, K178, K179, K182, K183. ClickHouse's statements are not checked against its long-term releases, and a forgotten account's record keys stay there. The fuzz runs are not done.
+- **Answers:** K106, K111, K113, K117. A restore forgets an accepted loss. A salvage does not ask whether a shard is whole. `unloaded` ignores unfinished listings. Reads outside a JSON route get no mark. A `--dids` mirror may need `--accept-partial` after every recovery.
+- **Stops and lag:** K120 and K121 (going on lets one old disk lose a write), K118 (changed, its case not rerun), K160's variant for snapshots of volumes, overload-1 to 3, K126 to K128, K133, K135, K138 to K141, K144 to K149, K187, K194.
+- **Buckets:** K109, ops-4. The tests' store does not yet lose replies or land writes late at random. Two salvages can pick one ID. The requests are not read against each store's documents. The sweep can harm an older backup that is missing from both listings at once.
+- **Pages:** pages-1, and most of the smaller ones. The pages' new tests were not run against the old pages.
 
-| In `unlanded/` | For | Still to do |
-|---|---|---|
-| `voters.patch` | K110, quorum-2 | It changes the plan of `TestZoneSeeds` for five copies, which somebody else must check. With two of five out, a restart now waits. |
-| `recovery.patch` | quorum-1, 5, 7 and 9 | Changelog. A fork from a copy does not read that copy through first. |
-| `reads.patch` | reads-1, 2 and 3 | Rerun the cases. Changelog. |
-| `orders.patch` | restore-1, quorum-4 | Its cases passed. One of its tests fails in its set-up, and the other passes without the fix. It widens K129, and changes `TestALiftHoldsOrIsRefused`. |
+## Fixed, but not yet tried by a new tester
 
-`accounts.patch` (use `git apply`) is a draft for reads-4, K112 and streams-1, 2 and 7. It fixes the last three only in part, and breaks `TestAHostsDeletionWaitsWhileTheAccountMayHaveMoved`.
-streams-2 needs stored evidence that the present host has had the account.
+Voters, probes and drain; accounts and relays; labels and rankings; whole answers; Tap and handles; the sinks; the pages; the fixes of fixes-1, 2, 4, 5 and 6.
 
-## New finds
+## Not yet run
 
-`finds/` has the reports of independent, model-run tests, and their scripts in `cases.tar.gz`. The worst are operator-1 (a restart erases accounts that were let back in),
-t-record-1 and 2 (bans are forgotten), t-record-8 (a wrong clock destroys the change log), t-clients-1 and operator-2.
+Fresh seeds at scale. The earlier groups of cases. A checked upgrade from 45b8896 on the newest code (`ops/checker/run.sh` among the scripts). The cost of any fix but the bucket's.
 
-## Leads
+## By reading
 
-- Fixtures of versions 4 and 5 are missing. Write them in a checkout of 45b8896, with `-write-format`, and `machine.Machine.Versions` for version 4.
-- The changelog's tests now run seeds 1 to 12. Whether those catch the review's planted faults is unchecked. No fresh seeds were run, and some tests still take bytes from `crypto/rand`.
-- The sweep can still harm an older backup that is missing from both listings at once, if it builds on expired ones. A manifest that names its predecessors would close that. Listings that are over 30 s late stop all expiry.
-- The tests of the sweep and the webhook were not run against the old code. `TestRequestsOfAFrozenNodeAreNotRefused` still only calls its mock.
-- K160's variant looks to the node just like history-4, which must serve: the same disk, flags and messages. (Argued, not modelled.)
-- K120: if A and C may go on without B, then A on an old disk with B cut off looks like a plain restart, and forks. (Argued, not modelled.)
-- sinks-1: in the feed's `noteErasures`, reset the count when a tail has another `LastLoss`. Skipped wipes: let a recovery raise the count of erasures. Both are untried.
-- `reads.patch`: its four cases passed, but it is unlinted, and no test of `engine` or `virtual` ran. `TestAHistoryOfLongLabelsIsKept` passes without the fix; try subjects of 8,192 bytes. Hidden hosts still go in one unbounded entry. Can a real host be named like `store.SeedHost`?
-- `recovery.patch`: its cases passed. The fork's test had its fork point changed, which needs a second reader. The process that ended in quorum-1 was probably a Raft panic, which the patch fixes.
-- `voters.patch` also eases `TestVotesLeaveANodeThatIsAwayAndReturnWithIt`, which needs a second reader. It is not checked in the Raft model, and the earlier cases on disks were not rerun.
-- The sweep, by reading: a damaged manifest keeps erased data past its date; an empty listing may make `begin` resume a finished backup; a manifest that is both unlisted and not found loses its parts.
-- Tap's password, by reading: a node with no webhook does not check that it differs from the others.
-- `TestAThiefsCommitIsUndoneBeforeTheOwnersNext` now expects only `Served` to fail, and `ExpectFailure` has no time limit of its own.
-- No upgrade from 45b8896 has been run since version 6 was added.
-- **Trace first:** `engine.TestAMemberHealsWhicheverFileIsDamaged` failed in one of two full CI runs of the same product code:
-
-      --- FAIL: TestAMemberHealsWhicheverFileIsDamaged (0.00s)
-          --- FAIL: TestAMemberHealsWhicheverFileIsDamaged/the_manifest (0.94s)
-              damage_test.go:53: 
-                  	Error Trace:	internal/engine/harness_test.go:92
-                  	            				internal/engine/damage_test.go:53
-                  	            				internal/engine/damage_test.go:41
-                  	            				internal/engine/startover_test.go:92
-                  	Error:      	Received unexpected error:
-                  	            	cluster 7y3rpiqrio4chz3p has a member at this address, as 127.0.0.1:29415 says, but /tmp/TestAMemberHealsWhicheverFileIsDamagedthe_manifest837839600/001 holds a separate cluster of one (j2e45vkw
+- `MayBeOld`, `Witness` and `shard.present` are used before the raise. A rollback in the middle of a recovery is untested.
+- `Shard.VersionIn` does not know the state row's `Hosted` and `TakenDownAt`.
+- The fix of quorum-12 lets an operator split a cluster by removing each side of a partition from the other.
+- A relay's routine listing counts as a gap, so first loads ask it about each account meanwhile.
+- The pass over `queryLabels` begins again when its follower moves.
+- A damaged manifest keeps erased data past its date.
+- `TestRequestsOfAFrozenNodeAreNotRefused` only calls its mock. Some tests take bytes from `crypto/rand`. `ExpectFailure` has no time limit.
