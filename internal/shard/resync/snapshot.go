@@ -15,12 +15,17 @@ import (
 func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 	s := j.shard
 	var admitted verify.Key
+	var keysSince actor.Time
 	return change.Bulk{
 		DID: j.did, Class: j.class, Downloaded: true, Urgent: j.state.Loaded(),
 		Check: func(r *actor.Repo, publishing bool) error {
-			switch w := s.World(); {
+			w := s.World()
+			if publishing {
+				w.KeysSince = min(w.KeysSince, keysSince) // The export was signed before it was admitted.
+			}
+			switch {
 			case !publishing:
-				admitted = r.Key
+				admitted, keysSince = r.Key, w.KeysSince
 				r.Resigned(w, head)
 				return r.Admit(w, j.attempt, head)
 			case r.Void(j.attempt):
