@@ -16,6 +16,7 @@ func (n *Node) watchClock() {
 	const tick, whileWrong, whileRight = 2 * time.Second, time.Minute, time.Hour
 	wall := &n.env.Wall
 	var asked time.Time
+	n.env.AskingDate.Store(true)
 	for wasWrong := false; syncx.Sleep(n.ctx, tick); {
 		skew := wall.Skew()
 		wrong := skew.Abs() > clock.Tolerance
@@ -27,6 +28,7 @@ func (n *Node) watchClock() {
 			asked = time.Now()
 			n.askDate()
 		}
+		n.env.AskingDate.Store(false)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -34,6 +35,15 @@ func (l *Leader) awaitDate(rev atp.Rev) {
 			return
 		}
 	}
+}
+
+// dateChange gives apps the date. If rev disagrees with this machine's, a node that has just started first hears the servers.
+func (l *Leader) dateChange(rev atp.Rev) time.Time {
+	const poll = 20 * time.Millisecond
+	wall := &l.env.Wall
+	for l.env.AskingDate.Load() && wall.Heard().IsZero() && rev.Time().Sub(wall.Agreed()).Abs() > clock.Tolerance && syncx.Sleep(l.ctx, poll) {
+	}
+	return wall.Agreed()
 }
 
 // noteClock keeps the header's reading fresh. That costs a write only if the date has been set.

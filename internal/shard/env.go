@@ -22,6 +22,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -44,6 +45,9 @@ import (
 
 // Env is what all the shards of a node share.
 type Env struct {
+	// AskingDate is set from the node's start until it has first asked the servers for the date.
+	AskingDate atomic.Bool
+
 	DB      *pebble.DB
 	TempFS  vfs.FS // holds TempDir; a write to it fails if the disk is full
 	TempDir string

@@ -117,7 +117,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 		l.cancel(err)
 		return nil, err
 	}
-	l.changes = &change.Shard{Log: l.log, View: l.view, Apps: l.apps, Pacer: env.Pacer, Date: env.Wall.Agreed, Spawn: l.spawn}
+	l.changes = &change.Shard{Log: l.log, View: l.view, Apps: l.apps, Pacer: env.Pacer, Date: l.dateChange, Spawn: l.spawn}
 	l.changes.SetFilters(filters, header.FilterChange.Filter)
 	l.refiltering.ordered, l.settings.changed = syncx.NewSignal(), syncx.NewSignal()
 	l.jobs = &resync.Shard{

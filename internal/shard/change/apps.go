@@ -28,7 +28,7 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 	draft := layers.NewDraft(s.View.Shard, base.ID, ahead)
 	defer draft.Close()
 	var failure error // of the engine's own, while an app was running
-	change.Time, change.Ops = s.Date(), p.iterate(ops, &failure)
+	change.Time, change.Ops = s.Date(change.Rev), p.iterate(ops, &failure)
 	inline := 0 // bytes of items that are to go into the entry that publishes
 	for a := range p.apps.Fed {
 		if !wants(a.ID()) {

@@ -29,7 +29,8 @@ type Shard struct {
 	View  store.View // the store as it is now, not a snapshot
 	Apps  *apps.Registry
 	Pacer *pace.Pacer
-	Date  func() time.Time
+	// Date dates a change that leads to a revision.
+	Date func(atp.Rev) time.Time
 	// Spawn runs a function in the background. Its error ends the leader.
 	Spawn func(func() error) bool
 
