@@ -56,6 +56,9 @@ func (r *reader) scan(load store.Load, at uint64) error {
 		return nil
 	case stale > allStale && p.place.Last <= stale && (had || load.Number <= r.Next.StaleLoads):
 		return r.inheritMark(load.Number, at)
+	case stale == 0 && r.Numbered && r.resumed() && p.bare && !r.replacesAll():
+		// Which number was its last cannot be told once it is loaded again, and each reading must give the same slots.
+		return r.giveAgain(p, load.Number, at, had || load.Number <= r.Next.StaleLoads)
 	case stale == 0 && r.Next.MayHoldMore == 0 && p.place.Load != load.Number && !p.lost:
 		return nil // It was purged and loaded again, so this number has no further entries.
 	case stale == 0 && r.resumed() && !r.replacesAll():

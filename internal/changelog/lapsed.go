@@ -11,3 +11,9 @@ func AckHasLapsed(v store.View, log store.ChangeLog, c store.Consumer) (bool, er
 	ack, err := decodeAck(row)
 	return err == nil && ack.Position.lapsed(log, c), err
 }
+
+// OnlyLapsed reports whether a consumer has fallen out of the log, and has no loss that [Consumers.Resume] would let it past.
+func (cs *Consumers) OnlyLapsed(log store.ChangeLog, name string) bool {
+	c := cs.byName[name]
+	return c != nil && c.Loss == store.NoLoss && !c.Refused && c.Resumed <= c.ack.Position.Log && c.ack.Position.lapsed(log, c.Consumer)
+}

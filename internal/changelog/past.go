@@ -19,6 +19,8 @@ type past struct {
 	place actor.InLog
 	// loaded is set if it had a copy then, and whole if that can still be read.
 	loaded, whole bool
+	// bare is set if the account had no copy then, of this load or another.
+	bare bool
 	// readable is false if it was hidden or purged then, or if it is lost.
 	readable bool
 	// lost is set if it may have been readable then, but damage or an erasure has put its records out of reach.
@@ -73,6 +75,7 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 	if p.place.Hidden > at {
 		p.place.Hidden, p.place.Reason = 0, ""
 	}
+	p.bare = next.At == 0 && !s.Loaded() || next.At != 0 && next.part.Since == 0
 	p.loaded, p.whole = loaded, loaded && !damaged
 	p.lost = p.place.Hidden == 0 && damaged || erased && (p.place.Hidden == 0 || p.place.Load != load.Number)
 	p.readable = p.place.Hidden == 0 && p.whole && (!r.History || s.Status != actor.Erased)

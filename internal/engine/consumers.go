@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -87,6 +88,9 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 			return none{}, nil
 		}),
 		resume: onConsumers(n, "consumer.resume", func(u update, cs consumers, name string) (none, error) {
+			if cs.OnlyLapsed(u.Header.Changes, name) {
+				return none{}, fmt.Errorf("%w order: the consumer has fallen out of the change log, so it cannot be resumed; drop it, or connect with replace=true", ErrInvalid)
+			}
 			cs.Resume(u, name)
 			return none{}, nil
 		}),

@@ -68,10 +68,14 @@ type protocol interface {
 }
 
 // newSession is for a client that is to be sent everything from a position on.
-func (h *Handler) newSession(r *http.Request, p protocol, from uint64, resumes bool) *session {
+// If it has a seq, given is the latest position at which that can have been made.
+func (h *Handler) newSession(r *http.Request, p protocol, from, given uint64, resumes bool) *session {
 	s := &session{protocol: p, feed: h.Feed, claim: memory.ClaimOf(r.Context()), socket: new(batchedConn), updates: make(chan selection), unsent: from}
 	if resumes {
-		s.cursor, s.lostUntil = h.clamp(r.Context())
+		var young bool
+		if s.cursor, s.lostUntil, young = h.clamp(r.Context()); young && given > s.lostUntil {
+			s.lostUntil = min(s.lostUntil, max(from, 1)-1) // A seq can point further back than it need, to before there was anything to miss.
+		}
 	}
 	if s.misses() {
 		h.Logger.Warn("the change log lacks events after a Jetstream client's cursor", "client", r.RemoteAddr, "cursor", from)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -22,12 +23,13 @@ const (
 // errLapsed is a close frame's reason.
 var errLapsed = errors.New("CursorLapsed: the log lacks events that you had yet to get; a new connection goes on without them")
 
-// clamp returns where each shard's log starts, and the position up to which events may be missing.
-func (h *Handler) clamp(ctx context.Context) (feed.Cursor, uint64) {
+// clamp returns where each shard's log starts, the position up to which events may be missing, and whether that is only because the mirror began then.
+func (h *Handler) clamp(ctx context.Context) (_ feed.Cursor, lostUntil uint64, young bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	starts := make(feed.Cursor, h.Node.Shards())
 	whole := make([]uint64, len(starts)) // Each shard's log has all after this.
+	var lost atomic.Bool
 	var asking sync.WaitGroup
 	for shard := range starts {
 		asking.Go(func() {
@@ -36,8 +38,11 @@ func (h *Handler) clamp(ctx context.Context) (feed.Cursor, uint64) {
 				time.AfterFunc(clampPatience, cancel)
 			}
 			starts[shard].Log, whole[shard] = max(tail.Log.Start, tail.Log.Began), max(tail.Log.Start, tail.Log.Began, changelog.LastLoss(&tail.Log), tail.Log.Unsure)
+			if whole[shard] > tail.Log.Began {
+				lost.Store(true)
+			}
 		})
 	}
 	asking.Wait()
-	return starts, slices.Max(whole)
+	return starts, slices.Max(whole), !lost.Load()
 }

@@ -22,7 +22,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	from, stamp := req.start(time.Now())
-	s := h.newSession(r, &v1{stamp}, from, req.cursor != 0)
+	s := h.newSession(r, &v1{stamp}, from, 0, req.cursor != 0)
 	s.deflates = strings.Contains(strings.Join(r.Header.Values("Sec-WebSocket-Extensions"), ","), "permessage-deflate")
 	var header http.Header
 	if s.misses() { // The protocol has no message for that.

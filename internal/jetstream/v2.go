@@ -42,7 +42,7 @@ func (h *Handler) ServeEvents(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	p := &v2{eventsRequest: req}
-	s := h.newSession(r, p, req.from, req.resumes)
+	s := h.newSession(r, p, req.from, (req.seq>>(countBits+backBits)+1)*second, req.resumes)
 	if s.misses() && req.seq != 0 {
 		floor, _ := nextSeq(0, s.lostUntil+second)
 		httpjson.WriteError(w, httpjson.Errorf(http.StatusBadRequest, "CursorTooOld", "the log may lack events after this cursor; it has all from the seq %d", floor))

@@ -212,6 +212,15 @@ func (o *outbox) retry(d *delivery, took time.Duration) {
 	})
 }
 
+// doubt notes that the app may still be working on a delivery.
+func (o *outbox) doubt(d *delivery) {
+	o.locked(func() {
+		if r, _ := o.unackedLocked(d.id); r != nil {
+			o.doubtLocked(r, d.id)
+		}
+	})
+}
+
 // holdBack names all the repos that must wait from now on.
 func (o *outbox) holdBack(dids map[string]bool) {
 	o.mu.Lock()

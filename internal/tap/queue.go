@@ -43,6 +43,7 @@ type run struct {
 	group    uint64 // runs with the same group may be in flight together
 	urgent   bool   // it goes before backfill
 	identity bool
+	repeat   bool // It comes from a [doubt].
 
 	events [][]byte // frames; nil once acked, or if filtered out
 	left   int      // how many are not nil
@@ -111,6 +112,7 @@ type queue struct {
 	checking     map[string]*uncheckedHandle // by DID
 	urgent, bulk []*run                      // ready ones, and some that were acked meanwhile
 	working      []*client                   // those with a workingAt
+	doubts       doubts
 	unacked      int
 	due          bool // events that were shed can be sent now
 	work         sync.Cond
@@ -124,6 +126,7 @@ type queue struct {
 func newQueue(shards int) *queue {
 	q := &queue{now: time.Now, windows: make([]window, shards), windowBytes: heldBytes / shards, repoQueues: map[string]*repoQueue{}, checking: map[string]*uncheckedHandle{}}
 	q.work.L, q.checkDue.L, q.checkPatience, q.postponed = &q.mu, &q.mu, checkPatience, map[int64][]*uncheckedHandle{}
+	q.doubts = doubts{byRepo: map[string]*doubt{}, byID: map[uint64]*doubt{}}
 	for shard := range shards {
 		q.windows[shard].room.L = &q.mu
 	}
@@ -288,7 +291,7 @@ func (q *queue) take(c *client, dst []byte, now time.Time) []byte {
 }
 
 func (q *queue) sendLocked(r *run, c *client, now time.Time) {
-	if r.client == nil {
+	if q.noteSendingLocked(r, c); r.client == nil {
 		r.since = now
 	}
 	r.client, r.sentAt = c, now
@@ -325,6 +328,8 @@ func (q *queue) ack(ids []uint64) (unacked int) {
 			if r.left--; r.left == 0 {
 				q.leaveLocked(r)
 			}
+		} else {
+			q.answeredAgainLocked(id)
 		}
 	}
 	return q.unacked
@@ -380,5 +385,6 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 	}
 	q.working = nil
 	q.wakeChecksLocked()
+	q.settleDoubtsLocked()
 	return acked, late
 }

@@ -14,10 +14,11 @@ import (
 
 // openRequests is what the app may be working on, as far as one node knows.
 type openRequests struct {
-	ctx    context.Context // ends as the node stops
-	cancel context.CancelFunc
-	room   chan struct{} // is shared by all the node's posters
-	all    sync.Map      // of *openRequest
+	ctx     context.Context // ends as the node stops
+	cancel  context.CancelFunc
+	room    chan struct{} // is shared by all the node's posters
+	overdue chan struct{} // is the room for those that have timed out
+	all     sync.Map      // of *openRequest
 }
 
 type openRequest struct {
@@ -26,7 +27,7 @@ type openRequest struct {
 }
 
 func newOpenRequests() *openRequests {
-	o := &openRequests{room: make(chan struct{}, postsAtOnce)}
+	o := &openRequests{room: make(chan struct{}, postsAtOnce), overdue: make(chan struct{}, postsAtOnce)}
 	o.ctx, o.cancel = context.WithCancel(context.Background())
 	return o
 }

@@ -93,4 +93,5 @@ func TestAHubStopsOnceItsSavedAckHasLapsed(t *testing.T) {
 		return h.ctx.Err() != nil
 	}, testenv.Patience, 200*time.Millisecond)
 	require.ErrorIs(t, context.Cause(h.ctx), changelog.ErrLapsed)
+	require.ErrorContains(t, node.ResumeConsumer(t.Context(), Consumer), "cannot be resumed")
 }

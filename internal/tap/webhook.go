@@ -120,7 +120,6 @@ type poster struct {
 
 func newPoster(cfg Config, q *queue, requests *openRequests) *poster {
 	p := &poster{cfg: cfg, id: rand.Uint64() | 1, requests: requests, outbox: newOutbox(q), warnings: rate.Sometimes{Interval: slowestRetry}, client: http.Client{
-		Timeout: postTimeout,
 		// Most redirects turn a POST into a GET, whose 200 would ack an event that nobody has seen.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
@@ -181,8 +180,38 @@ func (p *poster) request(ctx context.Context, d *delivery) (took time.Duration, 
 		return 0, ctx.Err()
 	}
 	began := time.Now()
-	err := p.post(p.requests.ctx, d.event)
-	return time.Since(began), err
+	posting, hangUp := context.WithTimeout(p.requests.ctx, doubtFor)
+	answer, event := make(chan error, 1), d.event
+	go func() {
+		defer hangUp()
+		answer <- p.post(posting, event)
+	}()
+	select {
+	case err := <-answer:
+		return time.Since(began), err
+	case <-time.After(postTimeout):
+		p.outbox.doubt(d)
+		go func() {
+			defer hangUp()
+			p.awaitOverdue(ctx, d.id, answer)
+		}()
+		return postTimeout, fmt.Errorf("it has not answered in %v", postTimeout)
+	}
+}
+
+// awaitOverdue learns when the app is done with a request that has timed out, if there is room to keep it open.
+func (p *poster) awaitOverdue(ctx context.Context, id uint64, answer <-chan error) {
+	select {
+	case p.requests.overdue <- struct{}{}:
+		defer func() { <-p.requests.overdue }()
+	default:
+		return
+	}
+	select {
+	case <-answer:
+		p.outbox.locked(func() { p.outbox.answeredAgainLocked(id) })
+	case <-ctx.Done():
+	}
 }
 
 func (p *poster) post(ctx context.Context, event []byte) error {
