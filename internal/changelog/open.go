@@ -123,6 +123,10 @@ func (cs *Consumers) create(u Update, o Opening) (*consumer, error) {
 	if c.Numbered = o.Numbered; !resumed && admitted != cs.admission(*log) {
 		c.Loss = lossOf(*log)
 	}
+	if c.Numbered && c.Resumed != 0 {
+		c.holdAll(*log)
+		notify(u, c.ID, turnsAgain)
+	}
 	if o.FromNow {
 		c.Began = max(min(c.Began, cmp.Or(o.Began, c.Began)), log.Began)
 		c.HiddenBy, c.ack.Position.Log, c.ack.Position.Loads = 0, c.Began, log.Loads
