@@ -208,7 +208,7 @@ func (p *poster) awaitOverdue(ctx context.Context, id uint64, answer <-chan erro
 		return
 	}
 	select {
-	case <-answer:
+	case <-answer: //nolint:errcheck // Only its arrival matters.
 		p.outbox.locked(func() { p.outbox.answeredAgainLocked(id) })
 	case <-ctx.Done():
 	}
