@@ -7,8 +7,8 @@
 - **Recovery:** fixes-3 (a restore that mixes a salvage and a backup still has restore-7, 8 and 19). restore-13 remains if any repo has changed since the backup. K107 and K119 are fixed in part. K131 is not reproduced. No test lists what a node remembers of a shard.
 - **Orders:** two expected failures in `engine/lists_test.go`. A recovery with neither bucket nor list loses later tracks, and does not say so. The random stories change neither collections nor scope. `restore --check` reads the lists, with no test. fixes-7 is kept on purpose.
 - **Relays:** K168, streams-5, t-record-3 and 5, core-2, 5 and 6, K143, K150 to K158, K172, K173, K175, and the wait before a `did:web` is purged. The random test with and without a bad source is not written.
-- **Connectors:** sinks-6 and 7, outside-6, t-clients-1 to 3, t-record-9, conn-8, core-3, K102 to K105, K114, K115, K125, K178, K179, K182, K183. ClickHouse's statements are not checked against its long-term releases, and a forgotten account's record keys stay there. The fuzz runs are not done.
-- **Answers:** K106, K111, K113, K117. A restore forgets an accepted loss. A salvage does not ask whether a shard is whole. `unloaded` ignores unfinished listings. Reads outside a JSON route get no mark. A `--dids` mirror may need `--accept-partial` after every recovery.
+- **Connectors:** outside-6 (tell only if the event's handle equals the held one), t-clients-1 to 3, t-record-9, core-3, K102 to K105, K114, K178, K179, K182, K183. ClickHouse's statements are not checked against its long-term releases, and a forgotten account's record keys stay there. The fuzz runs are not done.
+- **Answers:** K106, K113, K117. A restore forgets an accepted loss. A salvage does not ask whether a shard is whole. `unloaded` ignores unfinished listings. Reads outside a JSON route get no mark. A `--dids` mirror may need `--accept-partial` after every recovery.
 - **Stops and lag:** K120 and K121 (going on lets one old disk lose a write), K118 (changed, its case not rerun), K160's variant for snapshots of volumes, overload-1 to 3, K126 to K128, K133, K135, K138 to K141, K144 to K149, K187, K194.
 - **Buckets:** K109, ops-4. The tests' store does not yet lose replies or land writes late at random. Two salvages can pick one ID. The requests are not read against each store's documents. The sweep can harm an older backup that is missing from both listings at once.
 - **Pages:** pages-1, and most of the smaller ones. The pages' new tests were not run against the old pages.
@@ -24,6 +24,7 @@ Fresh seeds at scale. The earlier groups of cases. A checked upgrade from 45b889
 ## By reading
 
 - `MayBeOld`, `Witness` and `shard.present` are used before the raise. A rollback in the middle of a recovery is untested.
+- The call `tap.open`, a field of `tap.look`, and the slots that sinks-7 changes are not behind version 6, and were not tried beside 45b8896. conn-2, conn-7 and t-clients-4 have no test of their own.
 - `Shard.VersionIn` does not know the state row's `Hosted` and `TakenDownAt`.
 - The fix of quorum-12 lets an operator split a cluster by removing each side of a partition from the other.
 - A relay's routine listing counts as a gap, so first loads ask it about each account meanwhile.
