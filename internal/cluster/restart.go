@@ -37,7 +37,7 @@ func (c *Cluster) SafeToRestart(ctx context.Context) error {
 }
 
 func (p *picture) safeToRestart() error {
-	exposed := 0
+	exposed, badlyLinked := 0, 0
 	for slot, g := range p.groups {
 		if g == nil || g.Changing {
 			exposed++
@@ -45,14 +45,18 @@ func (p *picture) safeToRestart() error {
 		}
 		working := len(p.working(g))
 		complete := len(p.Place[slot]) < 3 && working == len(g.Voters) && working >= len(p.Place[slot])
-		if slices.ContainsFunc(p.Nodes, func(m member) bool {
+		if !complete && !canSpareOne(working, len(g.Voters)) {
+			exposed++
+		} else if slices.ContainsFunc(p.Nodes, func(m member) bool {
 			return (!complete || !slices.Contains(g.Voters, m.ID)) && !p.goesOn(g, func(id NodeID) bool { return id == m.ID })
 		}) {
-			exposed++
+			badlyLinked++
 		}
 	}
 	if exposed > 0 {
-		return fmt.Errorf("%d of %d replica groups cannot spare a node now: see `cluster status`", exposed, len(p.groups))
+		return fmt.Errorf("%d of %d replica groups cannot spare a node now: see `cluster status`", exposed+badlyLinked, len(p.groups))
+	} else if badlyLinked > 0 {
+		return fmt.Errorf("%d of %d replica groups cannot spare a node while a link is broken: see `cluster status`", badlyLinked, len(p.groups))
 	}
 	return nil
 }

@@ -52,6 +52,11 @@ func TestLatestOrderChild(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				_, err := a.nodes[0].Recover(a.ctx, engine.Recovery{Lost: []string{name}, NoBackup: d.IntN(3) == 0, Confirmed: true})
 				require.NoError(a.t, err)
+				if m.check(); a.cfg.Chosen { // It lists no hosts, so only the operator can say that it is whole.
+					time.Sleep(time.Minute)
+					_, err = a.nodes[0].Recover(a.ctx, engine.Recovery{AcceptPartial: true})
+					require.NoError(a.t, err)
+				}
 			}
 			m.check()
 			a.awaitBalance()

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -63,6 +64,11 @@ func TestRefills(t *testing.T) {
 func TestRefillChild(t *testing.T) {
 	withBucket(t, func(a *archived) {
 		t, story := a.t, refillStories[*from%uint64(len(refillStories))]
+		if story.lacks != "" { // Its waits have their own limits, which add up to more than a bubble's.
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
+			defer cancel()
+			a.ctx = ctx
+		}
 		a.size, a.cfg.Shards, a.cfg.Replicas = 2, pick(story.alone, 1, 2), 1
 		a.found("")
 		a.commit(0, time.Minute)
@@ -145,7 +151,9 @@ func (a *archived) requireLack(lacks, lost string) {
 	assert.ErrorIs(t, err, query.ErrLoading, "ListRepos")
 	_, _, err = node.ListReposByCollection(a.ctx, "app.bsky.feed.post", "", 1000)
 	assert.ErrorIs(t, err, query.ErrLoading, "ListReposByCollection")
+	began := time.Now()
 	_, err = node.Backups().Save(a.ctx, folder, false)
+	require.Less(t, time.Since(began), 10*time.Minute)
 	require.ErrorContains(t, err, "--accept-partial", "Save")
 }
 

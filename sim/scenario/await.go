@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -62,6 +63,8 @@ func probe[T any](ctx context.Context, r *run, path string, judge func(T) error)
 				err = r.client.Call(ctx, n.URL+path, nil, nil)
 				if status, ok := errors.AsType[*check.StatusError](err); ok && status.Code == http.StatusNotFound && path == restartProbe {
 					err = nil
+				} else if err != nil && r.linkCut.Load() && strings.Contains(err.Error(), "while a link is broken") {
+					err = nil // Every group has its copies, and the refusal is right.
 				}
 			default:
 				if err = r.client.Call(ctx, n.URL+path, nil, &reply); err == nil {

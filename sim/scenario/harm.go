@@ -217,6 +217,7 @@ func (r *run) cutOff(_ context.Context, s Step, n member) (err error) {
 
 // cutLink parts a node from the next one alone.
 func (r *run) cutLink(_ context.Context, _ Step, n member) error {
+	r.linkCut.Store(true)
 	next := (n.Index + 1) % len(r.members())
 	return errors.Join(r.nodes.Cut(n.Index, next), r.nodes.Cut(next, n.Index))
 }

@@ -24,6 +24,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -52,6 +53,7 @@ type run struct {
 	audience    *check.Audience // nil before the first read step
 	meter       meter
 	harmed      sync.Map // the URLs of the nodes that have not been seen ready since a fault
+	linkCut     atomic.Bool
 	background  sync.WaitGroup
 
 	// The steps' goroutine owns these.
