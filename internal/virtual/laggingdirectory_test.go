@@ -187,6 +187,7 @@ func (m *mirror) moveUnannounced(lag time.Duration) {
 // endUnheard tombstones one account. Another moves and is deleted, while its old host goes on serving it.
 func (m *mirror) endUnheard(unheard func(func()), stopExport func()) {
 	m.load()
+	arriving := m.people[4]
 	unheard(func() {
 		stopExport()
 		m.operate(m.people[0])
@@ -195,15 +196,19 @@ func (m *mirror) endUnheard(unheard func(func()), stopExport func()) {
 		p.host = m.hosts[1]
 		m.operate(p)
 		p.host, m.relays[0].says[p] = m.hosts[0], deleted // Without the relay's word, it might only have yet to arrive.
+		arriving.host = m.hosts[1]
+		m.operate(arriving)
+		arriving.host = m.hosts[0]
 	})
 	m.promised(func() error {
-		return pick(m.serves(m.people[0]) || m.serves(m.people[2]), errors.New("still served"), nil)
+		return pick(m.serves(m.people[0]) || m.serves(m.people[2]) || m.serves(arriving), errors.New("still served"), nil)
 	})
 	require.False(m.t, m.info(m.people[0]).Loaded)
 	m.promised(func() error { // The purge waits for the new host's listing, and then for a late lookup.
 		info := m.info(m.people[2])
 		return pick(info.Loaded, fmt.Errorf("not purged: %+v", info), nil)
 	})
+	require.True(m.t, m.info(arriving).Loaded)
 }
 
 func (m *mirror) strikeOutATheft() {
