@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -181,12 +182,13 @@ func (c *Cluster) administer(ctx context.Context, kind changeKind, node string, 
 	if err != nil && (kind != changeResume || !slices.Contains(known.Barred, node)) {
 		return err
 	}
+	request := c.request
 	if kind == changeRemove {
 		c.removing.Store(&id, nil)
 		defer c.removing.Delete(&id)
-		c.outliveController(ctx, c.removes, 0)
+		request = c.requestRemoval
 	}
-	if _, err := c.request(ctx, change{Kind: kind, Node: id, Addr: node}); err != nil {
+	if _, err := request(ctx, change{Kind: kind, Node: id, Addr: node}); err != nil {
 		return err
 	}
 	for {
@@ -204,6 +206,21 @@ func (c *Cluster) administer(ctx context.Context, kind changeKind, node string, 
 			return err
 		}
 	}
+}
+
+// requestRemoval is request for a node that the membership group may be waiting for. One survey or order can fail, so it goes on trying to outlive that.
+func (c *Cluster) requestRemoval(ctx context.Context, ch change) (*layout, error) {
+	c.outliveController(ctx, c.removes, 0)
+	var tries sync.WaitGroup
+	defer tries.Wait()
+	waiting, answered := context.WithCancel(ctx)
+	defer answered()
+	tries.Go(func() {
+		for syncx.Sleep(waiting, time.Second) {
+			c.outliveController(ctx, c.removes, 0)
+		}
+	})
+	return c.request(ctx, ch)
 }
 
 func (l *layout) find(node string) (NodeID, error) {
