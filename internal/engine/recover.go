@@ -37,6 +37,8 @@ type RecoveryReport struct {
 	BackedUp   time.Time `json:"backed_up,omitzero"`
 	// MayBeOld has those of FromCopy whose node was down or out of touch.
 	MayBeOld []int `json:"may_be_old,omitempty"`
+	// LosesTracks is set if a mirror of chosen repos has nothing to tell those shards what was tracked in the lost time.
+	LosesTracks bool `json:"loses_tracks,omitempty"`
 	// Unfinished is set if an earlier recovery was interrupted.
 	Unfinished bool `json:"unfinished,omitempty"`
 	// Refilling says what each shard of an earlier recovery still waits for, or went on without, if there is nothing else to do.
@@ -97,6 +99,8 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 		}
 	}
 	list, err := n.exclusionsFor(ctx, order, len(plan.Forks)+len(n.closedShards()) > 0)
+	report.LosesTracks = n.cfg.Chosen && len(report.MayBeOld)+len(report.FromBackup)+len(report.FromHosts) > 0 &&
+		(!n.settings.PlacesOrders() || len(list.Orders) == 0 && order.Exclusions != nil)
 	if err != nil || !order.Confirmed {
 		return report, err
 	} else if err := n.backups.CheckCopies(ctx, plan); err != nil {

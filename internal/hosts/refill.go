@@ -50,6 +50,8 @@ func (o *owner) relisted(ctx context.Context, key string, forgotten bool) (r Rel
 			if r.Awaited++; r.Example == "" || h.Status().Err != nil {
 				r.Example = name
 			}
+		case o.s.cfg.Chosen: // No listing adds a repo, so each answers for itself.
+			r.Unlistable = append(r.Unlistable, name)
 		default:
 			if coverage == sweep.Unlistable && h.Worth() == sweep.Vouched {
 				r.Unlistable = append(r.Unlistable, name)
