@@ -15,7 +15,9 @@ import (
 // In these so few repos are chosen that their hosts are never listed.
 var chosenRefills = []struct{ backup, hostDown, signal bool }{{}, {backup: true}, {hostDown: true}, {backup: true, hostDown: true}, {signal: true}}
 
-func TestRefillsOfChosenRepos(t *testing.T) { playSeeds(t, "TestChosenRefillChild", len(chosenRefills)) }
+func TestRefillsOfChosenRepos(t *testing.T) {
+	playSeeds(t, "TestChosenRefillChild", len(chosenRefills))
+}
 
 func TestChosenRefillChild(t *testing.T) {
 	withBucket(t, func(a *archived) {
@@ -30,7 +32,7 @@ func TestChosenRefillChild(t *testing.T) {
 			victim++ // The relay's owner is to remember that it has read the list.
 		}
 		a.awaitServed(a.did(victim)...)
-		time.Sleep(time.Minute)
+		time.Sleep(time.Duration(*from%13) * 30 * time.Second) // The next poll is near or far.
 		a.save()
 		require.NoError(t, a.world.Inject(sim.Fault{Kind: "rewrite", Count: 30, Silent: true, Repo: strconv.Itoa(victim)}))
 		isCurrent := func() bool {
