@@ -61,11 +61,34 @@ func TestAnswersSayThatAnAddedCollectionIsNotFetchedYet(t *testing.T) {
 	require.NoError(t, m.Net.Inject(sim.Fault{Kind: "host-down", Host: "0", Name: "down"}))
 	require.NoError(t, m.SetCollections(t.Context(), []string{likes, follows, posts}))
 	check(t, "collections")
-	mirrortest.Eventually(t, func(c *assert.CollectT) { require.NotEmpty(c, mirrortest.JSON[frontPage](m, "/larkfeed/top").Top) })
+	mirrortest.Eventually(t, func(c *assert.CollectT) { requireFetchedPostsOnTheFrontPage(t.Context(), c, m) })
 	requireEveryReadNotes(t, m.Reader(Config.Name), did)
 
 	require.NoError(t, m.Net.End("down"))
 	mirrortest.Eventually(t, func(c *assert.CollectT) { check(c) })
+}
+
+func requireFetchedPostsOnTheFrontPage(ctx context.Context, t require.TestingT, m *mirrortest.Mirror) {
+	reader := m.Reader(Config.Name)
+	top, err := reader.Top(ctx, atmirror.Ranking{Expiring: true, Size: topSample})
+	require.NoError(t, err)
+	var fetched, shown []string
+	for _, c := range top.Counters {
+		uri, _ := unpackPost(c.Key)
+		did, rkey, _ := splitPostURI(uri)
+		if found, err := reader.Records(ctx, []atmirror.RecordRef{{DID: did, Path: posts + "/" + rkey}}); err != nil {
+			require.ErrorIs(t, err, atmirror.ErrNotFetched)
+		} else if !found[0].CID.IsZero() {
+			fetched = append(fetched, uri)
+		}
+	}
+	require.NotEmpty(t, top.Counters)
+	page := mirrortest.JSON[frontPage](m, "/larkfeed/top")
+	for _, p := range page.Top {
+		shown = append(shown, p.URI)
+	}
+	require.Equal(t, first(fetched, topCount), shown)
+	require.NotEmpty(t, page.Latest)
 }
 
 // requireEveryReadNotes calls all the methods but those that name their repos, follow a log or read no data.
