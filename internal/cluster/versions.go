@@ -155,6 +155,7 @@ type Raise struct {
 
 // RaiseVersion makes the newest version of the nodes' programs the active one, which cannot be undone.
 // It refuses unless every member answers and has that version. If ctx ends after that check, the raise may go on.
+// It returns once every member has heard, so that whatever is asked next follows the new version's rules.
 func (c *Cluster) RaiseVersion(ctx context.Context) (Raise, error) {
 	if err := c.await(ctx); err != nil {
 		return Raise{}, err
@@ -175,7 +176,7 @@ func (c *Cluster) RaiseVersion(ctx context.Context) (Raise, error) {
 	if _, err := c.request(ctx, change{Kind: changeRequire, Required: raise.To}); err != nil {
 		return Raise{}, err
 	}
-	for c.ActiveVersion() < raise.To {
+	for !c.allWrite(ctx, raise.To) {
 		if !syncx.Sleep(ctx, busySurvey) {
 			return Raise{}, fmt.Errorf("the raise is final, and goes on once every node is up, as `cluster status` will show: %w", ctx.Err())
 		} else if err := c.usable(); err != nil {
@@ -183,4 +184,10 @@ func (c *Cluster) RaiseVersion(ctx context.Context) (Raise, error) {
 		}
 	}
 	return raise, nil
+}
+
+// allWrite reports whether every member has a layout in which a version is active.
+func (c *Cluster) allWrite(ctx context.Context, v int) bool {
+	l := c.view.Load().layout
+	return l.active() >= v && len(c.survey(ctx, l, noBriefing).lacking(func(r *report) bool { return r.Version >= l.Version })) == 0
 }

@@ -52,11 +52,8 @@ func TestLatestOrderChild(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				_, err := a.nodes[0].Recover(a.ctx, engine.Recovery{Lost: []string{name}, NoBackup: d.IntN(3) == 0, Confirmed: true})
 				require.NoError(a.t, err)
-				if m.check(); a.cfg.Chosen { // It lists no hosts, so only the operator can say that it is whole.
-					time.Sleep(time.Minute)
-					_, err = a.nodes[0].Recover(a.ctx, engine.Recovery{AcceptPartial: true})
-					require.NoError(a.t, err)
-				}
+				m.check()
+				a.within(10*time.Minute, "the refill", func() bool { return a.nodes[0].PartialShards() == nil })
 			}
 			m.check()
 			a.awaitBalance()
@@ -129,6 +126,14 @@ func (a *archived) isServed(did string) bool {
 }
 
 func (a *archived) awaitServed(dids ...string) {
+	defer func() {
+		for _, did := range dids {
+			if a.t.Failed() {
+				info, err := a.nodes[0].Repo(a.ctx, did)
+				a.t.Logf("%s: %+v, %v", did, info, err)
+			}
+		}
+	}()
 	for _, did := range dids {
 		a.within(10*time.Minute, "serving "+did, func() bool { return a.isServed(did) })
 	}
@@ -272,6 +277,9 @@ func backupFromBeforeTheRaise(a *archived) {
 	a.restartAllWith(func(cfg *engine.Config) { cfg.Versions = version.Program() })
 	a.awaitBalance()
 	_, err := a.nodes[0].Cluster().RaiseVersion(a.ctx)
+	for _, n := range a.nodes {
+		require.Equal(a.t, version.Newest, n.Cluster().ActiveVersion())
+	}
 	require.NoError(a.t, errors.Join(err, errors.Join(lift()...), a.nodes[0].Erase(a.ctx, a.did(4))))
 	a.killAll()
 	a.found(folder)
