@@ -38,6 +38,13 @@ type comparison struct {
 	began, next  time.Time
 }
 
+// inheritCut takes up what an earlier follower has left undone. Once a pass has ended, the shards' word is only an echo of ours.
+func (c *comparison) inheritCut() {
+	if c.next.IsZero() && !c.cut.Swap(true) {
+		c.owed.Store(true)
+	}
+}
+
 // compare passes on what the labeler lists, from when the history has been read.
 func (r *reading) compare(ctx context.Context) {
 	c := &r.comparison

@@ -28,6 +28,7 @@ const (
 var (
 	errShardLacks = errors.New("a shard lacks earlier labels")
 	errMoved      = errors.New("the labeler has changed its key or its host, or the cluster its version")
+	errCanJudge   = errors.New("the labeler's former keys are known again")
 	errRenumbered = errors.New("the labeler's numbers no longer name the same labels")
 )
 
@@ -94,7 +95,9 @@ func (f *Follower) Follow(ctx context.Context) error {
 	}
 	served := false
 	for _, p := range places {
-		served = served || p.HeardAt != 0
+		if served = served || p.HeardAt != 0; p.Cut {
+			f.comparison.inheritCut()
+		}
 	}
 	start := Place{Run: Run{src.name(), rand.Uint64()}} //nolint:gosec // It need only differ.
 	from := earliest(places, start)

@@ -175,6 +175,20 @@ func TestAStreamThatLacksItsStartIsLoadedOnlyWithTheListing(t *testing.T) {
 	})
 }
 
+func TestARestartDoesNotForgetThatAStreamLacksItsStart(t *testing.T) {
+	inAWorld(t, 1, func(t *testing.T, w *world) {
+		w.SetDown(true)
+		want := w.sendMany("old", 600)
+		w.Behave(habits{Lists: true, Oldest: 590})
+		w.SetDown(false)
+		time.Sleep(2 * time.Minute)
+		require.False(t, w.status("loaded").Bool())
+		w.restart()
+		require.Eventually(t, func() bool { return w.status("loaded").Bool() }, 20*time.Minute, time.Second)
+		require.ElementsMatch(t, want, w.query("*"))
+	})
+}
+
 func TestEachVersionOfARecordHasItsOwnLabel(t *testing.T) {
 	inAWorld(t, 1, func(t *testing.T, w *world) {
 		w.cutPower(0)

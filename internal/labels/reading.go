@@ -30,6 +30,9 @@ type reading struct {
 	// aside brings labels from elsewhere than this connection, which say nothing of its place.
 	aside   chan frame
 	refused atomic.Bool
+	// unjudged is the place before a label that needs the former keys, which could not be fetched. Later labels
+	// are passed on, but the shards' place stays there, so that the next connection brings that label again.
+	unjudged atomic.Pointer[Place]
 
 	refusesFuture bool // seekHead's: the labeler has said FutureCursor
 
@@ -99,6 +102,12 @@ func (f *Follower) read(ctx context.Context, src source, from Place, served bool
 
 func (r *reading) watchSource(ctx context.Context) error {
 	for last := time.Now(); syncx.Sleep(ctx, reportEvery); {
+		if r.unjudged.Load() != nil {
+			if _, err := r.FormerKeys(ctx, r.Labeler); err == nil {
+				r.comparison.owed.Store(true) // It may have been the listing's.
+				return errCanJudge
+			}
+		}
 		if !r.refused.Swap(false) && time.Since(last) < lookUpEvery && r.marked == r.canMark() {
 			continue
 		}
@@ -157,7 +166,7 @@ func (r *reading) carry(ctx context.Context, frames <-chan frame) (err error) {
 			}
 			err = r.advance(f)
 		case f := <-r.aside:
-			_, err = r.take(f)
+			r.take(f)
 		case <-caughtUp:
 			caughtUp, err = nil, r.send(ctx, true)
 		case <-due:
@@ -182,9 +191,9 @@ func (r *reading) advance(f frame) error {
 	if err := r.checkNumber(f); err != nil {
 		return err
 	}
-	newest, err := r.take(f)
-	if err != nil || !isClosed(r.resumed) {
-		return err
+	newest := r.take(f)
+	if !isClosed(r.resumed) {
+		return nil
 	}
 	if f.Seq > 0 && f.Seq != r.at.Seq {
 		if r.at.Seq = f.Seq; r.marked {
@@ -214,7 +223,7 @@ func (r *reading) checkNumber(f frame) error {
 }
 
 // take verifies a frame's labels, and returns the date of the last.
-func (r *reading) take(f frame) (last time.Time, _ error) {
+func (r *reading) take(f frame) (last time.Time) {
 	r.count += len(f.Labels)
 	for _, raw := range f.Labels {
 		var l Label
@@ -224,7 +233,8 @@ func (r *reading) take(f frame) (last time.Time, _ error) {
 		}
 		if refusal == nil {
 			if signed, err := r.isSigned(l); err != nil {
-				return last, err
+				refusal = err
+				r.unjudged.CompareAndSwap(nil, new(r.at))
 			} else if !signed {
 				refusal = errors.New("no key of the labeler's has signed it")
 			}
@@ -237,7 +247,7 @@ func (r *reading) take(f frame) (last time.Time, _ error) {
 		s := r.ShardOf(l.account())
 		r.pending[s], r.bytes, last = append(r.pending[s], Received{l, f.Seq}), r.bytes+l.size(), l.Created()
 	}
-	return last, nil
+	return last
 }
 
 // isSigned accepts the present key, or a former one that had not been replaced at the label's date.
@@ -261,9 +271,14 @@ func (r *reading) isSigned(l Label) (bool, error) {
 // send gives a batch to the shards that have labels, or to all.
 func (r *reading) send(ctx context.Context, toAll bool) error {
 	at, batches := r.at, map[int]Batch{}
-	if _, _, heard := r.progress.now(); !heard.IsZero() && !r.comparison.cut.Load() {
+	_, _, heard := r.progress.now()
+	cut := r.comparison.cut.Load()
+	if held := r.unjudged.Load(); held != nil {
+		at = *held
+	} else if !heard.IsZero() && !cut {
 		at.HeardAt = heard.Unix()
 	}
+	at.Cut = cut && r.marked
 	for s := range r.Shards {
 		if toAll || r.pending[s] != nil {
 			batches[s], r.sent[s] = Batch{r.Labeler, r.sent[s], at, r.pending[s], toAll}, at.Seq

@@ -37,6 +37,8 @@ type Place struct {
 	HeardAt int64
 	// Mark tells the frame at Seq from another with that number. It is 0 before [version.Sixth].
 	Mark uint64 `cbor:",omitempty"`
+	// Cut says that the stream has lost labels from before Seq, and the listing has yet to bring them. It is false before [version.Sixth].
+	Cut bool `cbor:",omitempty"`
 }
 
 // Received is a label with the sequence number of its frame, which orders those of one time. It is 0 for one from queryLabels.

@@ -31,7 +31,7 @@ type Label = labeling.Label
 
 // Labeler serves its own did:web document and its stream. It ends with its test.
 type Labeler struct {
-	DID string
+	DID, Host string
 	// Deaf has new connections answer no ping, and send their own each minute.
 	Deaf atomic.Bool
 	t    testing.TB
@@ -52,7 +52,7 @@ func Start(t testing.TB, network machine.Network) *Labeler {
 	socket, err := network.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	_, port, _ := net.SplitHostPort(socket.Addr().String())
-	l, mux := &Labeler{DID: "did:web:localhost%3A" + port, t: t}, http.NewServeMux()
+	l, mux := &Labeler{DID: "did:web:localhost%3A" + port, Host: "http://127.0.0.1:" + port, t: t}, http.NewServeMux()
 	l.ChangeKey()()
 	mux.HandleFunc("/xrpc/com.atproto.label.subscribeLabels", l.subscribe)
 	mux.HandleFunc("/xrpc/com.atproto.label.queryLabels", l.list)
@@ -61,7 +61,7 @@ func Start(t testing.TB, network machine.Network) *Labeler {
 		key, _ := l.shown.PublicKey()
 		l.mu.Unlock()
 		fmt.Fprintf(w, `{"id":%q,"verificationMethod":[{"id":"#atproto_label","type":"Multikey","publicKeyMultibase":%q}],
-			"service":[{"id":"#atproto_labeler","type":"AtprotoLabeler","serviceEndpoint":"http://127.0.0.1:%s"}]}`, l.DID, key.Multibase(), port)
+			"service":[{"id":"#atproto_labeler","type":"AtprotoLabeler","serviceEndpoint":%q}]}`, l.DID, key.Multibase(), l.Host)
 	})
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(socket) }() // It ends at Close.
