@@ -18,6 +18,15 @@ func (s *State) deletionIsWitnessed() bool {
 	return s.Loaded() && s.Said == Deleted && !s.Check && s.hasWitness()
 }
 
+// DeletedBy returns the host, if it has had the account and has announced its deletion. An account that
+// comes back there is a new one. Any other return shows that the deletion was wrongly inferred.
+func (s *State) DeletedBy() string {
+	if s.Witnesses&byStream == 0 || s.MayBeArriving() {
+		return ""
+	}
+	return s.Host
+}
+
 // hasWitness reports whether anybody bears a denial out. The listing of a host that has never had the account says nothing.
 func (s *State) hasWitness() bool {
 	return s.Witnesses&^byListing != 0 || s.Witnesses != 0 && !s.MayBeArriving()

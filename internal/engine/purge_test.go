@@ -54,7 +54,8 @@ func TestAPurgedPersonIsNeitherServedNorKept(t *testing.T) {
 	network := sized(90, 4, 400)
 	network.Directory.Handles = true
 	network.Traffic = traffic(50, 500*time.Millisecond)
-	w := newWorld(t, network, func(c *Config) {
+	var machine wrongClock
+	w := newWorld(t, network, machine.install, func(c *Config) {
 		c.Shards = 1
 		c.Apps = append(c.Apps, app.Config{Name: "hoarder", App: app.Func(hoarder)})
 	})
@@ -82,7 +83,9 @@ func TestAPurgedPersonIsNeitherServedNorKept(t *testing.T) {
 		require.Empty(t, w.awaitRepo(did, func(info query.RepoInfo) bool { return !info.Loaded }).Handle)
 		require.Zero(t, recent(did))
 	}
-	w.start() // A new leader erases at once.
+	require.NoError(t, w.node.Close())
+	machine.set(8 * 24 * time.Hour) // The deleted account's keys are sealed for seven days.
+	w.start()                       // A new leader erases at once.
 	for did, handle := range handles {
 		w.eventually(func() error { return unless(!w.stored("hoard "+did) && !w.stored(handle), "%s is still stored", did) })
 		require.Zero(t, recent(did))

@@ -106,9 +106,9 @@ func (r *repo) publish(p *change.Prepared, update func(*change.Prepared, actor.W
 		return err
 	}
 	p.Published()
-	// Packs and stages are found by seeking, which the pending writes cannot
+	// Packs, stages and sealed keys are found by seeking, which the pending writes cannot
 	// stand in for.
-	if p.HasParts() {
+	if p.HasParts() || p.Seals() {
 		r.barrier = r.last
 	}
 	return nil

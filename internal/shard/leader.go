@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -254,7 +255,7 @@ func (l *Leader) housekeep() error {
 			err = l.finishErasures()
 		}
 		if err == nil {
-			erasing.Do(func() { err = l.apps.EraseLogs() })
+			erasing.Do(func() { err = errors.Join(l.apps.EraseLogs(), l.endSeals()) })
 		}
 		if err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/shard/change"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 )
 
 // purge deletes what is held of an account that is gone: its records, its inbox, and
-// the apps' private keys. Only its revision, status, key and host remain, under a new ID.
+// the apps' private keys, unless those are sealed. Only its revision, status, key and host remain, under a new ID.
 func (l *Leader) purge(did string, due func(*actor.State) bool) change.Bulk {
 	var erased, untracked bool // as it began
 	return change.Bulk{
@@ -53,7 +54,9 @@ func (l *Leader) purge(did string, due func(*actor.State) bool) change.Bulk {
 				l.fail(p.Writes.ClearInbox(l.view, r.ID))
 				r.ClearedInbox()
 				p.Writes.Retire(r.ID, r.DID)
-				r.Emptied(l.log.NewRepo())
+				if r.Emptied(l.log.NewRepo()); p.Seals() {
+					p.Writes.PutSeal(store.Seal{Heir: r.ID, Retired: base.ID, DID: did, Until: w.Now.Add(sealedFor), Announcer: base.DeletedBy()})
+				}
 				if r.NeedsPurge() {
 					r.Purged()
 				}

@@ -18,7 +18,7 @@ var afterALoss = map[string]string{
 		Header.LastRepo Header.LastID Header.Records Header.Repos Header.ActiveRepos Header.Counted Header.Unkept Header.PurgesComplete
 		Header.TheftsSought Header.TroubledIndexed Header.SearchAt Header.RenewedTo Header.Clock Header.Ahead Header.Changes
 		ChangeLog.Format ChangeLog.Format3Log ChangeLog.Start ChangeLog.Bytes ChangeLog.Trimmed ChangeLog.Began ChangeLog.Format1Loads
-		TagHeader TagTally TagRetired TagIntent TagHostRepo TagOwner TagTimer TagTroubled TagWanted TagFilters TagDropped TagBackupNote`,
+		TagHeader TagTally TagRetired TagSeal TagIntent TagHostRepo TagOwner TagTimer TagTroubled TagWanted TagFilters TagDropped TagBackupNote`,
 	"it goes back, and the relays, the hosts, the labelers or the directory bring it up to date": `
 		Header.Cursors Header.Marks Header.StreamedTo Header.HoleFrom Header.HoleSeenAt Header.SweepOwed Header.DirectoryRead Header.Directory
 		Header.DirectoryPartial Header.GapAt Header.VouchedFrom Header.VouchedUntil Header.PolledAt Header.ExportJump Header.JumpRepos

@@ -26,7 +26,7 @@ func (s Shard) VersionIn(batch []byte) int {
 			needed = max(needed, version.Sixth)
 		} else if kind == pebble.InternalKeyKindSet && s.isSixthLabelRow(k, value) {
 			needed = max(needed, version.Sixth)
-		} else if kind == pebble.InternalKeyKindSet && bytes.HasPrefix(k, s.Key(kv.TagOrder)) {
+		} else if kind == pebble.InternalKeyKindSet && (bytes.HasPrefix(k, s.Key(kv.TagOrder)) || bytes.HasPrefix(k, s.Key(kv.TagSeal))) {
 			needed = max(needed, version.Sixth)
 		}
 	}

@@ -55,8 +55,16 @@ func exportDownStories() (all []story) {
 type fate struct {
 	name          string
 	first, second []func(*person)
-	gone          bool
+	end           ending
 }
+
+type ending int
+
+const (
+	endsServed ending = iota
+	endsHidden        // It could as well have yet to arrive at its new host.
+	endsPurged
+)
 
 func (m *mirror) fates() []fate {
 	type steps = []func(*person)
@@ -68,8 +76,9 @@ func (m *mirror) fates() []fate {
 		m.operate(p)
 		announce(p)
 		remove(p)
-		p.host, p.status, m.relays[0].says[p] = m.hosts[0], "", deleted // The relay remembers the deletion.
+		p.host, p.status = m.hosts[0], ""
 	}
+	remember := func(p *person) { m.relays[0].says[p] = deleted }
 	leave := func(p *person) { p.host = &server{sent: make(chan struct{})} }
 	bury := func(p *person) {
 		m.operate(p)
@@ -83,16 +92,17 @@ func (m *mirror) fates() []fate {
 		m.operations[i].of, m.operations[i].line["did"] = new(person), verifytest.DID(996)
 	}
 	return []fate{
-		{"deleted", nil, steps{remove}, true},
-		{"moved, and later deleted", steps{move, m.commit}, steps{remove}, true},
-		{"moved and deleted, while the old host serves it", nil, steps{leaveCopy}, true},
-		{"deleted, with no host", nil, steps{remove, leave, m.operate, announce}, true},
-		{"without a host, and later deleted", steps{leave, m.operate, announce}, steps{remove}, true},
-		{"without a host for a while", steps{leave, m.operate, announce}, steps{func(p *person) { p.host = m.hosts[0] }, m.operate, announce}, false},
-		{"moved, and deleted at the old host", nil, steps{move}, false},
-		{"deleted, and back at another host", steps{remove}, steps{func(p *person) { p.status = "" }, move}, false},
-		{"recovered from a tombstone", steps{bury, announce}, steps{m.operate, announce}, false},
-		{"its tombstone is struck out", steps{bury, announce}, steps{strike}, false},
+		{"deleted", nil, steps{remove}, endsPurged},
+		{"moved, and later deleted", steps{move, m.commit}, steps{remove}, endsPurged},
+		{"moved and deleted, while the old host serves it", nil, steps{leaveCopy, remember}, endsPurged},
+		{"deleted, with no host", nil, steps{remove, leave, m.operate, announce}, endsPurged},
+		{"without a host, and later deleted", steps{leave, m.operate, announce}, steps{remove}, endsPurged},
+		{"without a host for a while", steps{leave, m.operate, announce}, steps{func(p *person) { p.host = m.hosts[0] }, m.operate, announce}, endsServed},
+		{"moved, and deleted at the old host", nil, steps{move}, endsServed},
+		{"deleted, and back at another host", steps{remove}, steps{func(p *person) { p.status = "" }, move}, endsServed},
+		{"recovered from a tombstone", steps{bury, announce}, steps{m.operate, announce}, endsServed},
+		{"its tombstone is struck out", steps{bury, announce}, steps{strike}, endsServed},
+		{"moved and deleted, while the old host serves it and the relay forgets", nil, steps{leaveCopy}, endsHidden},
 	}
 }
 
@@ -110,9 +120,9 @@ func (m *mirror) playFates(secondHalf func(func())) {
 	secondHalf(func() { half(false) })
 	m.promised(func() (all error) {
 		for i, l := range fates {
-			if info := m.info(m.people[i]); l.gone && info.Loaded {
-				all = errors.Join(all, fmt.Errorf("%s: account %d is not purged: %+v", l.name, i, info))
-			} else if err := m.differs(m.people[i]); err != nil && !l.gone {
+			if info := m.info(m.people[i]); l.end == endsPurged && info.Loaded || l.end == endsHidden && m.serves(m.people[i]) {
+				all = errors.Join(all, fmt.Errorf("%s: account %d is not gone: %+v", l.name, i, info))
+			} else if err := m.differs(m.people[i]); err != nil && l.end == endsServed {
 				all = errors.Join(all, fmt.Errorf("%s: %w", l.name, err))
 			}
 		}

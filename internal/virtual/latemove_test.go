@@ -1,47 +1,149 @@
 package virtual
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"os"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
-	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
-func TestAMoveThatShowsLateCostsNoPrivateKey(t *testing.T) {
+// playStories runs each in a child that calls playStory.
+func playStories(t *testing.T, child string, all []story) {
 	t.Parallel()
-	out, err := play(t.Context(), os.Args[0], "TestLateMoveChild", 0, t.TempDir())
-	require.NoError(t, err, "%s", out)
+	for i, s := range all {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			out, err := play(t.Context(), os.Args[0], child, uint64(i), t.TempDir())
+			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
+		})
+	}
 }
 
-func TestLateMoveChild(t *testing.T) {
-	inBubble(t, func(ctx context.Context, t *testing.T) {
-		m := newMirror(ctx, t)
+func playStory(t *testing.T, all []story) {
+	inBubble(t, func(_ context.Context, t *testing.T) {
+		m := newMirror(t.Context(), t)
 		defer m.close()
-		p := m.people[0]
-		var lacked atomic.Int32
-		m.cfg.Apps = []app.Config{{Name: "keeper", Version: 1, App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
-			if c.DID == p.DID && c.Kind == app.Snapshot && b.Get([]byte("k")) == nil {
-				lacked.Add(1)
-				b.Put([]byte("k"), []byte("kept"))
-			}
-			return nil
-		})}}
-		m.load()
-		require.EqualValues(t, 1, lacked.Load())
-		m.with(func() { m.setStatus(p, deleted) })
-		time.Sleep(6 * time.Minute)
-		m.with(func() {
-			p.status = ""
-			m.move(p, deleted)
-		})
+		all[*from].play(m)
 		m.converge()
-		testenv.ExpectFailure(t, func(t assert.TestingT) { assert.EqualValues(t, 1, lacked.Load()) })
 	})
+}
+
+func TestAMoveThatShowsLateCostsNoPrivateKey(t *testing.T) {
+	playStories(t, "TestLateMoveChild", sealStories())
+}
+
+func TestLateMoveChild(t *testing.T) { playStory(t, sealStories()) }
+
+// keeper has an app that notes each load and purge of one account in a private key, and never cleans up.
+type keeper struct {
+	*mirror
+	p *person
+}
+
+// bulkyKeys are more than a draft inherits at once.
+const bulkyKeys = 300
+
+func (m *mirror) keep() keeper {
+	k := keeper{m, m.people[0]}
+	m.cfg.Apps = []app.Config{{Name: "keeper", Version: 1, App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
+		if c.DID != k.p.DID || c.Kind != app.Snapshot && c.Kind != app.Purge {
+			return nil
+		}
+		notes := b.Get([]byte("notes"))
+		for i := 0; notes == nil && i < bulkyKeys; i++ {
+			b.Put(fmt.Append(nil, i), make([]byte, 8<<10))
+		}
+		if b.Put([]byte("notes"), fmt.Append(notes, c.Kind, " ")); c.Kind == app.Purge {
+			b.Delete([]byte("0"))
+		} else {
+			b.Index(fmt.Append(nil, c.Time), nil)
+		}
+		return nil
+	})}}
+	m.load()
+	return k
+}
+
+// expect reads what the app has of the account.
+func (k keeper) expect(notes string, bulky, indexed int) {
+	k.t.Helper()
+	keys := []query.Key{{DID: k.p.DID, Key: []byte("notes")}}
+	for i := range bulkyKeys {
+		keys = append(keys, query.Key{DID: k.p.DID, Key: fmt.Append(nil, i)})
+	}
+	values, err := k.node.Reader("keeper").Get(k.ctx, keys)
+	require.NoError(k.t, err)
+	entries, err := k.node.Reader("keeper").Scan(k.ctx, query.Range{})
+	require.NoError(k.t, err)
+	require.Equal(k.t, []any{notes, bulky, indexed}, []any{string(values[0]), len(bytes.Join(values[1:], nil)) / (8 << 10), len(entries)})
+}
+
+func (k keeper) remove(how func(func())) keeper {
+	how(func() { k.setStatus(k.p, deleted) })
+	k.converge()
+	k.expect("", 0, 0)
+	return k
+}
+
+func (k keeper) bringBack(elsewhere bool) keeper {
+	k.with(func() {
+		if elsewhere {
+			k.move(k.p, deleted)
+		}
+		k.setStatus(k.p, "")
+	})
+	k.converge()
+	return k
+}
+
+func (k keeper) hasItsKeys() { k.expect("snapshot purge snapshot ", bulkyKeys-1, 1) }
+func (k keeper) beginsAnew() { k.expect("snapshot ", bulkyKeys, 1) }
+
+func sealStories() []story {
+	return []story{{"the move shows late", func(m *mirror) {
+		m.keep().remove(m.with).bringBack(true).hasItsKeys()
+	}}, {"that happens twice", func(m *mirror) {
+		m.keep().remove(m.with).bringBack(true).remove(m.with).bringBack(true).expect("snapshot purge snapshot purge snapshot ", bulkyKeys-1, 1)
+	}}, {"its host lacks it for a while", func(m *mirror) {
+		m.keep().remove(m.silently).bringBack(false).hasItsKeys()
+	}}, {"its host announces the deletion, and makes it again", func(m *mirror) {
+		m.keep().remove(m.with).bringBack(false).beginsAnew()
+	}}, {"it returns after six days", func(m *mirror) {
+		k := m.keep().remove(m.with)
+		m.pause(6 * 24 * time.Hour)
+		k.bringBack(true).hasItsKeys()
+	}}, {"it returns after eight days", func(m *mirror) {
+		k := m.keep().remove(m.with)
+		m.pause(8 * 24 * time.Hour)
+		k.bringBack(true).beginsAnew()
+	}}, {"it is erased meanwhile", func(m *mirror) {
+		k := m.keep().remove(m.with)
+		require.NoError(m.t, m.node.Erase(m.ctx, []string{k.p.DID}))
+		m.promised(func() error {
+			err := m.node.Unerase(m.ctx, []string{k.p.DID})
+			return errors.Join(err, pick(m.info(k.p).Status == "untracked", nil, errors.New("still erased")))
+		})
+		m.track(k.p, true)
+		k.bringBack(true).beginsAnew()
+	}}, {"a backup has none of the sealed keys", func(m *mirror) {
+		k := m.keep().remove(m.with)
+		var file bytes.Buffer
+		require.NoError(m.t, m.node.Backups().Write(m.ctx, &file, nil))
+		m.restore(&file)
+		k.bringBack(true).beginsAnew()
+	}}}
+}
+
+func (m *mirror) pause(d time.Duration) {
+	m.stop()
+	time.Sleep(d)
+	m.load()
 }

@@ -27,6 +27,11 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 	defer ahead.closeRows()
 	draft := layers.NewDraft(s.View.Shard, base.ID, ahead)
 	defer draft.Close()
+	p.seals = p.maySeal(base, change.Kind)
+	seal, endsSeal, err := p.unseal(base, change.Kind, draft)
+	if err != nil {
+		return err
+	}
 	var failure error // of the engine's own, while an app was running
 	change.Time, change.Ops = s.Date(change.Rev), p.iterate(ops, &failure)
 	inline := 0 // bytes of items that are to go into the entry that publishes
@@ -47,7 +52,9 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 		own := change
 		end := app.Begin(batch, &own)
 		err := s.Apps.Apply(p.ctx, a, &own, batch)
-		end()
+		if !p.seals {
+			end()
+		}
 		if own := errors.Join(failure, draft.Err()); own != nil {
 			return own
 		}
@@ -66,12 +73,16 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 		}
 	}
 	if change.Kind == app.Purge {
-		draft.Purge()
+		if !p.seals {
+			draft.Purge()
+		}
 		for a := range p.apps.Fed {
 			p.logs = append(p.logs, apps.Purged(a, base.ID, change.DID))
 		}
 	}
-	p.stages, err = draft.Finish(!p.paced)
+	if p.stages, err = draft.Finish(!p.paced); endsSeal {
+		layers.EndSeal(p.Writes, seal)
+	}
 	return err
 }
 

@@ -77,6 +77,7 @@ func PlanBackup(v store.View, base *BackupNote) (Backup, error) {
 	}
 	rest := append(slices.Clip(r.list.closed), r.list.openLayer())
 	purged, old := r.purgedRepos(rest), base.layers
+	r.fail(v.Seals(func(s store.Seal) bool { purged.Add(s.Retired); return true }))
 	var layers []Layer
 	for n := min(len(old), mostKeptLayers); n > 0 && layers == nil; n-- {
 		if at := slices.IndexFunc(rest, func(l Layer) bool { return l.last == old[n-1].last && l.last != 0 }); at >= 0 {

@@ -163,7 +163,7 @@ func (b *Backup) writeSmallRows(out *writer) {
 		out.Drop(from, end)
 	}
 	out.Put(from, b.noteRow)
-	add, err := b.view.WithoutAsideRuns(out.Put)
+	add, err := b.view.WithoutAsideRuns(s.WithSealsEnded(out.Put))
 	out.Fail(err)
 	// kv.TagDropped speaks of this replica's layers, and the base's may be from before an erasure.
 	for _, tag := range []byte{kv.TagBackupNote, kv.TagBackup, kv.TagFolded, kv.TagDropped, kv.TagAside, kv.TagApp, kv.TagPack, kv.TagLayers, kv.TagOpened} {

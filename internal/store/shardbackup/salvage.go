@@ -38,7 +38,7 @@ var (
 	derivedTags  = []byte{kv.TagTally, kv.TagIdentity, kv.TagHostRepo, kv.TagOwner, kv.TagTimer, kv.TagTroubled, kv.TagWanted, kv.TagExclusion}
 	repoTags     = []byte{kv.TagState, kv.TagPack, kv.TagRow, kv.TagInbox, kv.TagLoad}
 	layerTags    = []byte{kv.TagApp, kv.TagLayers, kv.TagOpened, kv.TagStage, kv.TagMerged}
-	appTags      = slices.Concat(layerTags, []byte{kv.TagAppInfo, kv.TagRetired, kv.TagIntent, kv.TagLog, kv.TagOldPublished, kv.TagOldStage})
+	appTags      = slices.Concat(layerTags, []byte{kv.TagAppInfo, kv.TagRetired, kv.TagSeal, kv.TagIntent, kv.TagLog, kv.TagOldPublished, kv.TagOldStage})
 	logTags      = []byte{kv.TagFork, kv.TagChange, kv.TagErasure, kv.TagChangeRun}
 	consumerTags = []byte{kv.TagConsumer, kv.TagAck, kv.TagMark}
 )

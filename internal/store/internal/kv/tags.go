@@ -60,6 +60,9 @@ const (
 	TagDropped   = 'W' // -> how many of the shard's erasures this replica's layers are rid of
 )
 
+// TagSeal has a store.Seal under the present ID of each repo that was lately deleted.
+const TagSeal = 'S'
+
 // TagLabels has the labels, and the places in their streams; see package labels.
 const TagLabels = 'G'
 
