@@ -120,6 +120,7 @@ func (f *refills) pass(s int, l *shard.Leader, recovered cluster.Recovered) {
 		func() error {
 			return refill.Advance(ctx, func(names []string) (map[string]hosts.Reach, error) { return f.reachOf(ctx, names) })
 		},
+		func() error { return f.n.LostLabels(f.n.local(s), f.n.cfg.Labelers) },
 		func() error {
 			lacks := describeLack(unlisted, refill)
 			if lacks != "" && !f.n.cluster.Recovered(s).Refilling {

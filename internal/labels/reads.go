@@ -42,14 +42,19 @@ type Page struct {
 	End    string
 }
 
-// Find reads one shard's page, and tells use the size of each label in it.
-func Find(v store.View, q Query, use func(bytes int) error) (page Page, _ error) {
-	for _, labeler := range q.Labelers {
-		if place, err := PlaceOf(v, labeler); err != nil || place.HeardAt == 0 {
-			return page, cmp.Or(err, loading(labeler))
+// CheckHeardAfter fails unless a shard has had all that some labelers had sent, at some moment after a date.
+func CheckHeardAfter(v store.View, labelers []string, date time.Time) error {
+	for _, labeler := range labelers {
+		if place, err := PlaceOf(v, labeler); err != nil || place.HeardAt <= date.Unix() {
+			return cmp.Or(err, loading(labeler))
 		}
 	}
-	if err := checkNotDropped(v, q); err != nil {
+	return nil
+}
+
+// Find reads one shard's page, and tells use the size of each label in it.
+func Find(v store.View, q Query, use func(bytes int) error) (page Page, _ error) {
+	if err := cmp.Or(CheckHeardAfter(v, q.Labelers, time.Unix(0, 0)), checkNotDropped(v, q)); err != nil {
 		return page, err
 	}
 	after, looked := q.After, 0

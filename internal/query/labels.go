@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/labels"
@@ -30,6 +31,9 @@ func (q *Service) registerLabelReads() labelReads {
 	return labelReads{
 		findLabels: registerSized(q, "labels.find", costly, func(labels.Query) int { return 4 * usualLabelBytes },
 			func(v store.View, r labels.Query, room *room) (labels.Page, error) {
+				if err := q.LostLabels(v, r.Labelers); err != nil {
+					return labels.Page{}, err
+				}
 				return labels.Find(v, r, room.use)
 			}),
 		labelChanges: registerSized(q, "labels.changes", costly, func(r labelChangesRequest) int { return r.Limit * usualLabelBytes },
@@ -40,6 +44,14 @@ func (q *Service) registerLabelReads() labelReads {
 			return mapErr(labelers, func(did string) (labels.Place, error) { return labels.PlaceOf(v, did) })
 		}),
 	}
+}
+
+// LostLabels fails until a recovered shard has caught up with some labelers, unless the operator has accepted the loss.
+func (q *Service) LostLabels(v store.View, labelers []string) error {
+	if r := q.cluster.Recovered(int(v.Shard)); r.Partial() {
+		return labels.CheckHeardAfter(v, labelers, time.UnixMicro(r.Date))
+	}
+	return nil
 }
 
 // Labelers returns those that this node's reads heed.
