@@ -37,6 +37,8 @@ type state struct {
 	Batches []batch `json:"batches,omitempty"`
 	// Lost has accounts that must be forgotten before the cursors are used.
 	Lost *client.Lost `json:"lost,omitempty"`
+	// Markers are what is left of those after that.
+	Markers markers `json:"markers,omitzero"`
 }
 
 func (s state) clone() state {

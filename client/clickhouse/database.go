@@ -37,11 +37,11 @@ var settings = url.Values{
 	// A reply says that the query is over, and its status says how it went.
 	"async_insert": {"0"}, "wait_end_of_query": {"1"}, "materialized_views_ignore_errors": {"0"},
 	// Answers are current and whole.
-	"use_query_cache": {"0"}, "limit": {"0"}, "read_overflow_mode": {"throw"}, "result_overflow_mode": {"throw"},
+	"use_query_cache": {"0"}, "apply_mutations_on_fly": {"0"}, "limit": {"0"}, "read_overflow_mode": {"throw"}, "result_overflow_mode": {"throw"},
 	"set_overflow_mode": {"throw"}, "group_by_overflow_mode": {"throw"}, "timeout_overflow_mode": {"throw"},
 	// A step is one block, whose token holds for each view.
 	"max_insert_threads": {"1"}, "min_insert_block_size_rows": {"1000000"}, "min_insert_block_size_bytes": {"1000000000"},
-	"deduplicate_insert": {"enable"}, "deduplicate_insert_select": {"enable_when_possible"}, "deduplicate_blocks_in_dependent_materialized_views": {"1"},
+	"deduplicate_insert": {"enable"}, "deduplicate_insert_select": {"disable"}, "deduplicate_blocks_in_dependent_materialized_views": {"1"},
 
 	"max_query_size": {fmt.Sprint(maxReply)}, "output_format_json_quote_64bit_integers": {"0"},
 }
@@ -90,7 +90,8 @@ func (d *database) exec(ctx context.Context, statements ...string) error {
 
 // insertOnce runs an insert, which a table that remembers the token ignores.
 func (d *database) insertOnce(ctx context.Context, token, sql string) error {
-	_, err := d.post(ctx, url.Values{"insert_deduplication_token": {token}}, []byte(sql))
+	// With the default, 26.2 ignores the token of a query that is not sorted.
+	_, err := d.post(ctx, url.Values{"insert_deduplication_token": {token}, "deduplicate_insert_select": {"enable_even_for_bad_queries"}}, []byte(sql))
 	return err
 }
 
@@ -127,8 +128,9 @@ func (d *database) has(ctx context.Context, rows string) (bool, error) {
 	return len(found) > 0, err
 }
 
-func (d *database) post(ctx context.Context, params url.Values, body []byte) ([]byte, error) {
-	maps.Copy(params, settings)
+func (d *database) post(ctx context.Context, own url.Values, body []byte) ([]byte, error) {
+	params := maps.Clone(settings)
+	maps.Copy(params, own)
 	params.Set("database", d.name)
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, d.server.String()+"?"+params.Encode(), bytes.NewReader(body))
 	if err != nil {

@@ -123,6 +123,7 @@ func (s *session) run(ctx context.Context, node, writer string) (committed bool,
 		defer stop()
 		lost = s.hold(ctx, lasting)
 	})
+	holder.Go(func() { s.tendMarkers(ctx, lasting) })
 	committed, err = s.follow(ctx, lasting, node)
 	stopped := ctx.Err() != nil
 	stop()

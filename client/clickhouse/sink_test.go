@@ -44,6 +44,8 @@ func TestSessionsOnClickHouse(t *testing.T) {
 		"a_row_that_goes_is_the_row_that_came": (*fixture).datedView,
 		"a_failing_view_is_made_again":         (*fixture).remadeView,
 		"a_forgotten_account_leaves_no_text":   (*fixture).forgottenText,
+		"a_views_table_is_found_as_in_26_3":    (*fixture).oddTarget,
+		"no_setting_is_newer_than_26_2":        (*fixture).oldSettings,
 		"a_stop_in_a_batch_is_not_clean":       (*fixture).uncleanStop,
 		"a_rewind_keeps_a_committed_cursor":    (*fixture).rewindBesideABatch,
 		"strange_databases_are_refused":        (*fixture).refusals,

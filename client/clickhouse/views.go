@@ -130,14 +130,14 @@ func (d *database) refuseUntilChecked(ctx context.Context) error {
 // indirectly, remember tokens and sync their files. It returns the views' queries.
 func (s *session) prepareViews(ctx context.Context) (views []string, _ error) {
 	type table struct {
-		Database, Name, Engine, Settings, Query string
-		Feeds                                   [][]string // databases and names
+		Database, Name, UUID, Engine, Settings, Query, Statement string
+		Feeds                                                    [][]string // databases and names
 	}
 	seen := map[string]bool{}
 	for names := []string{`(currentDatabase(), 'changes')`}; len(names) > 0; {
 		found, err := query[table](ctx, s.db, `
-			SELECT database, name, engine, engine_full AS settings, as_select AS query, arrayMap((d, t) -> [d, t],
-				arrayPushBack(dependencies_database, target_database), arrayPushBack(dependencies_table, target_table)) AS feeds
+			SELECT database, name, uuid, engine, engine_full AS settings, as_select AS query, create_table_query AS statement,
+				arrayMap((d, t) -> [d, t], dependencies_database, dependencies_table) AS feeds
 			FROM system.tables WHERE (database, name) IN [`+strings.Join(names, ", ")+`]`)
 		if err != nil {
 			return nil, err
@@ -149,8 +149,11 @@ func (s *session) prepareViews(ctx context.Context) (views []string, _ error) {
 			if seen[list([]string{t.Database, t.Name})] {
 				views = append(views, t.Query)
 			}
+			if t.Engine == "MaterializedView" {
+				t.Feeds = append(t.Feeds, targetOf(t.Statement, t.Database, t.Name, t.UUID))
+			}
 			for _, fed := range t.Feeds {
-				if name := list(fed); fed[1] != "" && !seen[name] {
+				if name := list(fed); !seen[name] {
 					seen[name], names = true, append(names, name)
 				}
 			}

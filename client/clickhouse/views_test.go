@@ -6,11 +6,16 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/client"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // The mutation leaves the view as a crash can: with the token, and without the rows.
@@ -34,6 +39,7 @@ func (f *fixture) crashInAView() {
 		require.ErrorIs(f, f.begin(next), errCheckViews)
 	}
 	require.Equal(f, "1\t0", f.sql("SELECT count(), (SELECT sum(n) FROM direct) FROM records"))
+	testenv.ExpectFailure(f, func(t assert.TestingT) { assert.Equal(t, "1", f.sql("SELECT sum(n) FROM direct")) })
 
 	f.sql(`TRUNCATE chained; TRUNCATE "it's"; INSERT INTO "it's" SELECT record, count() FROM records GROUP BY record; DROP TABLE atmirror_check_views`)
 	require.NoError(f, f.write(f.begun(), "2", []client.Change{change("commit", "a", "2 - x")}))
@@ -108,7 +114,45 @@ func (f *fixture) forgottenText() {
 	f.sql(`ALTER TABLE atmirror_records MODIFY SETTING max_bytes_to_merge_at_max_space_in_pool = 1`)
 	s := f.begun()
 	require.NoError(f, f.write(s, "1", oneRecord))
+	f.sql("CREATE TABLE late ENGINE = Memory AS SELECT * FROM atmirror_records")
 	require.NoError(f, s.forget(f.Context(), client.Lost{Shards: []int{0}, Of: 1}))
 	f.sql("ALTER TABLE atmirror_records DELETE WHERE false SETTINGS mutations_sync = 1")
 	require.Equal(f, "0", f.sql(`SELECT count() FROM atmirror_records WHERE record != ''`))
+
+	f.sql("INSERT INTO atmirror_records SELECT * FROM late")
+	require.NoError(f, f.write(s, "2", []client.Change{change("snapshot", "b", "1 - y")}))
+	for hours, want := range []string{"2", "1", "0"} {
+		s = f.begun()
+		require.NoError(f, s.dropMarkers(f.Context(), f.Context(), time.Now().Add(time.Duration(hours)*markersStay)))
+		f.sql("ALTER TABLE atmirror_records DELETE WHERE false SETTINGS mutations_sync = 1")
+		require.Equal(f, want, f.sql(`SELECT count() FROM atmirror_records WHERE did = 'a'`))
+		f.holds("y:1")
+	}
+	require.Zero(f, s.log.current().Markers)
+}
+
+// The long-term release 26.3 lacks these columns, and 26.2 heeds a token only with this setting.
+func (f *fixture) oddTarget() {
+	const name = "a TO b.c `\\n\t"
+	f.sql(fmt.Sprintf(`CREATE TABLE %s (n Int64) ENGINE = MergeTree ORDER BY n; CREATE MATERIALIZED VIEW %s TO %[1]s AS SELECT sign AS n FROM changes`,
+		identifier(name), identifier(name+"view")))
+	s := f.begun()
+	next := s.db.client.Transport
+	s.db.client.Transport = transport(func(r *http.Request) (*http.Response, error) {
+		copied, _ := r.GetBody()
+		body, _ := io.ReadAll(copied)
+		assert.NotRegexp(f, "target_(database|table)", string(body))
+		if params := r.URL.Query(); params.Has("insert_deduplication_token") {
+			assert.Equal(f, "enable_even_for_bad_queries", params.Get("deduplicate_insert_select"))
+		}
+		return next.RoundTrip(r)
+	})
+	require.NoError(f, f.write(s, "1", oneRecord))
+	require.Contains(f, f.sql("SHOW CREATE TABLE "+identifier(name)), remembersTokens)
+}
+
+// The engine lists each setting under the release that added it.
+func (f *fixture) oldSettings() {
+	require.Empty(f, f.sql(`SELECT change.name FROM system.settings_changes ARRAY JOIN changes AS change
+		WHERE arrayMap(toUInt32, splitByChar('.', version)) >= [26, 3] AND change.name IN `+list(slices.Collect(maps.Keys(settings)))))
 }
