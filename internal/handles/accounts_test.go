@@ -121,7 +121,7 @@ func TestSilenceLeavesAHandleUnchecked(t *testing.T) {
 }
 
 func TestAFloodOfNamesStaysWithinTheBudget(t *testing.T) {
-	for pattern, most := range map[string]int{"a%d.dead.com": 5 * ReadsRate / 2, "a%d.one.com": 5 * ReadsRate / 2, "a.many%d.com": 5 * ReadsRate} {
+	for pattern, most := range map[string]int{"a%d.dead.com": 5 * ReadsRate / 2, "a%d.one.com": 4 * ReadsRate, "a.many%d.com": 5 * ReadsRate} {
 		inAWorld(t, func(t *testing.T, w *world) {
 			var asking sync.WaitGroup
 			var refused atomic.Int32
@@ -137,8 +137,20 @@ func TestAFloodOfNamesStaysWithinTheBudget(t *testing.T) {
 			require.LessOrEqual(t, int(w.lookups.Load()), most)
 			if !strings.Contains(pattern, "many") {
 				w.resolves(name, alice, nil)
+				for i := range ReadsRate - 2 {
+					w.resolves(fmt.Sprintf("other%d.com", i), "", ErrNotFound)
+				}
 			}
 			asking.Wait()
 		})
 	}
+}
+
+func TestOneDomainMayHaveTheWholeRateWhileNoOtherNeedsIt(t *testing.T) {
+	inAWorld(t, func(_ *testing.T, w *world) {
+		for i := range 30 * ReadsRate {
+			w.resolves(fmt.Sprintf("a%d.one.com", i), "", ErrNotFound)
+			time.Sleep(time.Second / ReadsRate)
+		}
+	})
 }

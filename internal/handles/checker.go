@@ -49,7 +49,7 @@ type Config struct {
 	Lookup Lookup
 	// TrustFor is how long an answer verifies a handle. One that does not is used for ten seconds at most.
 	TrustFor time.Duration
-	// Rate, if set, bounds the lookups a second. The names under one domain then get half of it, and half of the sockets.
+	// Rate, if set, bounds the lookups a second. The names under one domain then get half of the sockets, and half of the rate or what is to spare.
 	Rate int
 	// TestNames admits handles that end in .test.
 	TestNames bool
@@ -82,7 +82,11 @@ type budget struct {
 	running, most int
 }
 
-func (b *budget) hasRoom() bool { return b.running < b.most && b.pace.Allow() }
+// hasRoom takes one lookup from a domain's budget and from the whole. Half of the whole's burst is kept for domains within their own.
+func (b *budget) hasRoom(whole *budget) bool {
+	return b.running < b.most && whole.running < whole.most &&
+		(b.pace.Allow() || whole.pace.Tokens() > float64(whole.pace.Burst())/2) && whole.pace.Allow()
+}
 
 // NewChecker returns a checker. Close it.
 func NewChecker(cfg Config) *Checker {
@@ -184,7 +188,7 @@ func (c *Checker) startLocked(handle string) *answer {
 	if !found {
 		domain = c.newBudget(c.cfg.Rate/2, sockets/guard.DialSockets/2)
 	}
-	if c.ctx.Err() != nil || !domain.hasRoom() || !c.all.hasRoom() {
+	if c.ctx.Err() != nil || !domain.hasRoom(c.all) {
 		return nil
 	}
 	a := &answer{ready: make(chan struct{})}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -92,4 +93,33 @@ func TestWhatAHandlesServersSay(t *testing.T) {
 		}
 		require.Equal(t, want, did, "%s: %v", name, err)
 	}
+}
+
+// DNS answers only once the site has been found to have no address.
+func TestDNSIsHeardAfterItsHeadStart(t *testing.T) {
+	dns := handlestest.StartDNS(t)
+	dns.Point("slow.example.com", alice)
+	a, siteAsked := Network{DNS: dns.Addr}.asker(), make(chan struct{})
+	a.client.Net = afterDial{a.client.Net, sync.OnceFunc(func() { close(siteAsked) })}
+	dial := a.dns.Dial
+	a.dnsHeadStart, a.dns = time.Millisecond, &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, protocol, server string) (net.Conn, error) {
+		select {
+		case <-siteAsked:
+		case <-ctx.Done():
+		}
+		return dial(ctx, protocol, server)
+	}}
+	did, err := a.ask(t.Context(), "slow.example.com")
+	require.NoError(t, err)
+	require.Equal(t, alice, did)
+}
+
+type afterDial struct {
+	machine.Network
+	then func()
+}
+
+func (n afterDial) Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+	defer n.then()
+	return n.Network.Dial(ctx, dialer, address)
 }
