@@ -142,6 +142,9 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := c.noteLoneCopy(); err != nil {
+		return err
+	}
 	if err := c.startGroups(witnesses); err != nil {
 		return err
 	}

@@ -81,6 +81,8 @@ type Config struct {
 	ReadWhole func(ctx context.Context, shard int) error
 	// OnTrust, if set, is called before this node's disk is trusted. An error keeps it from being so.
 	OnTrust func() error
+	// OnLoneCopy, if set, is called as the only member starts on a copy of its directory. An error stops it.
+	OnLoneCopy func() error
 	// DeadAfter is how long a node may be silent before it is replaced.
 	DeadAfter time.Duration
 

@@ -26,19 +26,28 @@ func (c *Cluster) copied() bool {
 	return err == nil && string(written) != birth(f)
 }
 
+// noteLoneCopy precedes a new mark. Without a peer, nothing shows whether the original went on after it was copied.
+func (c *Cluster) noteLoneCopy() error {
+	if c.cfg.OnLoneCopy == nil || len(c.view.Load().Nodes) > 1 || !c.copied() {
+		return nil
+	}
+	c.log.Warn("the data directory is a copy, and may be an old one, so consumers without a cursor wait for `atmirror consumers resume` or `drop`")
+	return c.cfg.OnLoneCopy()
+}
+
 func (c *Cluster) markPath() string { return c.cfg.FS.PathJoin(c.cfg.Dir, raftDir, markName) }
 
 // keepMark makes a new mark whenever the members change, so that even a copy which is written over the old files differs.
 func (c *Cluster) keepMark() {
 	var marked []member
-	for c.pool != nil {
+	for {
 		if v := c.view.Load(); !c.mayHaveGrown() && !slices.Equal(marked, v.Nodes) {
 			marked = v.Nodes
 			if err := c.writeMark(); err != nil {
 				c.log.Warn("cannot mark the data directory, so a copy of it may pass for the original", "err", err)
 			}
 		}
-		if !syncx.Sleep(c.ctx, greetEvery) {
+		if c.pool == nil || !syncx.Sleep(c.ctx, greetEvery) {
 			return
 		}
 	}

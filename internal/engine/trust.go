@@ -39,6 +39,11 @@ func (n *Node) noteTrust() error {
 	return nil
 }
 
+// noteLoneCopy is noteTrust for a node that is starting, and has yet to call recallTrust.
+func (n *Node) noteLoneCopy() error {
+	return replica.WriteJSON(n.env.TempFS, n.cfg.Dir, trustFile, changelog.PositionAt(time.Now()))
+}
+
 var errBadTrustFile = errors.New(trustFile + " is damaged")
 
 func (n *Node) readTrust() (at uint64, _ error) {

@@ -1,0 +1,13 @@
+# A lone node on an old copy of its directory went on with Tap as if nothing were lost
+
+**Found by** the list of known bugs (K105), and shown by an independent, model-run test of the clients and connectors. The app kept a deleted post, and one id named two events.
+
+**Cause.** Only `trust-disk` told the shards of a possible loss, and a lone node needs no such order.
+
+**Fix.** Every node keeps the mark that no copy of a file shares. The only member takes a copy as it would a trusted disk.
+
+**Cost.** A directory that was only moved to another disk looks the same, so its consumers without a cursor wait for `resume`.
+
+**Left.** A volume's snapshot keeps the mark, and nothing else shows its age.
+
+**Tests.** `TestALoneNodeOnACopyOfItsDirectoryStopsTapUntilItIsResumed`.
