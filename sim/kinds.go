@@ -45,6 +45,7 @@ func init() {
 		"tombstone":           {repo: setStatus(StatusDeleted)},
 		"activate":            {repo: setStatus(StatusActive)},
 		"change-handle":       {repo: (*Network).changeHandle},
+		"announce-handle":     {repo: (*Network).changeHandle},
 		"rotate-key":          {repo: (*Network).rotateKey},
 		"retired-key":         {repo: (*Network).rotateKey},
 		"forge-retired":       {repo: (*Network).forgeRetired},

@@ -130,7 +130,9 @@ func (n *Network) activate(f *fault, a *account) {
 }
 
 func (n *Network) changeHandle(f *fault, a *account) {
-	a.handleNumber++
+	if f.Kind == "change-handle" {
+		a.handleNumber++
+	}
 	n.announceIdentity(a, n.routeOf(a, f))
 	f.fire(a.index)
 }

@@ -105,21 +105,31 @@ func (cs *Consumers) Need(log store.ChangeLog, purges []Entry) bool {
 	return false
 }
 
-// Awaited returns, in order, the consumers for which an account's entries are set aside. v must be a snapshot.
+// Awaited returns, in order, the consumers for which an account's erasure waits. v must be a snapshot.
 func Awaited(v store.View, did string) ([]string, error) {
 	purges, err := AsidePurges(v, did)
-	if len(purges) == 0 || err != nil {
+	if err != nil {
+		return nil, err
+	}
+	s, err := v.State(did)
+	if err != nil {
 		return nil, err
 	}
 	header, err := v.Header()
-	if err != nil {
+	inOwnLogs := MayBeInOwnLogs(header.Changes, &s)
+	if len(purges) == 0 && !inOwnLogs || err != nil {
 		return nil, err
 	}
 	cs, err := LoadConsumers(v, Era{})
 	if err != nil {
 		return nil, err
 	}
-	return slices.Sorted(needing(maps.Values(cs.byName), header.Changes, purges)), nil
+	names := slices.Collect(needing(maps.Values(cs.byName), header.Changes, purges))
+	if inOwnLogs {
+		names = append(names, cs.BehindInOwnLog(header.Changes)...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
 }
 
 // mayMeetAside reports whether any entry that is set aside can be for this page.

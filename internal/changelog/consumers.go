@@ -158,7 +158,7 @@ func (cs *Consumers) Resume(u Update, name string) {
 				c.ack.Position.Loads = 0
 			}
 			if c.Numbered && c.Own == nil {
-				c.holdAll(u.Header.Changes)
+				c.holdAll(u.Header)
 			}
 			notify(u, c.ID, turnsAgain)
 		}

@@ -56,7 +56,7 @@ func (r *reader) scan(load store.Load, at uint64) error {
 		return nil
 	case stale > allStale && p.place.Last <= stale && (had || load.Number <= r.Next.StaleLoads):
 		return r.inheritMark(load.Number, at)
-	case stale == 0 && r.Numbered && r.resumed() && p.bare && !r.replacesAll():
+	case stale == 0 && r.Numbered && r.resumed() && r.Consumer.EveryLoad && p.bare && !r.replacesAll():
 		// Which number was its last cannot be told once it is loaded again, and each reading must give the same slots.
 		return r.giveAgain(p, load.Number, at, had || load.Number <= r.Next.StaleLoads)
 	case stale == 0 && r.Next.MayHoldMore == 0 && p.place.Load != load.Number && !p.lost:

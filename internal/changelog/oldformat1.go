@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -96,6 +97,22 @@ func (cs *Consumers) OwnLogDue(before uint64) string {
 		}
 	}
 	return ""
+}
+
+// BehindInOwnLog returns, in order, the consumers that would lapse if the logs of format 1 were deleted.
+func (cs *Consumers) BehindInOwnLog(log store.ChangeLog) (names []string) {
+	for name, c := range cs.byName {
+		if p := c.ack.Position; c.Dropped == 0 && p.Own != 0 && p.Own < c.Own.Head && !p.lapsed(log, c.Consumer) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// MayBeInOwnLogs reports whether those can have anything of a repo.
+func MayBeInOwnLogs(log store.ChangeLog, s *actor.State) bool {
+	return s.Rev != 0 && s.ID <= log.Format1Loads
 }
 
 // DeleteOwnLog deletes that log.

@@ -124,7 +124,7 @@ func (cs *Consumers) create(u Update, o Opening) (*consumer, error) {
 		c.Loss = lossOf(*log)
 	}
 	if c.Numbered && c.Resumed != 0 {
-		c.holdAll(*log)
+		c.holdAll(u.Header)
 		notify(u, c.ID, turnsAgain)
 	}
 	if o.FromNow {

@@ -58,6 +58,12 @@ func (r *reader) pastOf(load store.Load, at uint64) (*past, error) {
 			return nil, err
 		} else if !found {
 			return nil, fmt.Errorf("%w: the change log lacks an entry of %s", store.ErrCorrupt, load.DID)
+		} else if e.form == formUnloaded { // It changed nothing.
+			p.place.Last = e.before.Last
+			continue
+		}
+		if r.Numbered && e.part.Kind == app.Identity {
+			p.head.Handle = "" // An earlier reading may have given this slot another handle. That entry brings the present one.
 		}
 		loaded = e.before.Load == load.Number && e.part.Since != 0 && e.form != formErased && e.form != formUnsure
 		damaged = damaged || e.form == formUnsure && e.before.Load == load.Number

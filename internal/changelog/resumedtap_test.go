@@ -8,10 +8,22 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
-func TestAnAccountsReturnMovesNoIDOfAResumedTap(t *testing.T) {
+func (m *mirror) raiseTo(v int) {
+	m.Update(func(u changelog.Update, _ *changelog.Consumers) { u.Header.Format = v })
+}
+
+// resumedTap has an account without a copy, which has had some load numbers.
+func resumedTap(t *testing.T, at, loads int) (*mirror, string) {
 	m, did := mirrorOfOne(t)
+	m.raiseTo(at)
+	for range loads {
+		m.setUnloaded(did, "")
+		m.Change(app.Snapshot, did, numbered(0, 2, 1))
+		purge(m.Shard, did, actor.Deleted)
+	}
 	m.say(did, actor.Deactivated)
 	m.Change(app.Snapshot, bob, numbered(0, 2, 1))
 	k := newTap(t, m.Shard)
@@ -20,12 +32,64 @@ func TestAnAccountsReturnMovesNoIDOfAResumedTap(t *testing.T) {
 	m.restore(m.backup())
 	m.say(did, actor.Takendown)
 	m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "keeper") })
-	first := newTap(t, m.Shard)
-	first.readToEnd()
-	require.Contains(t, first.log, "status "+did)
-	m.setUnloaded(did, "")
-	m.Change(app.Snapshot, did, numbered(0, 2, 1))
-	again := newTap(t, m.Shard)
-	again.readToEnd()
-	require.Equal(t, first.log, again.log[:len(first.log)])
+	return m, did
+}
+
+func TestAnAccountsReturnMovesNoIDOfAResumedTap(t *testing.T) {
+	for _, at := range []int{version.PacksInColumns, version.Sixth} {
+		m, did := resumedTap(t, at, 0)
+		first := newTap(t, m.Shard)
+		first.readToEnd()
+		require.Contains(t, first.log, "status "+did)
+		m.raiseTo(version.Sixth)
+		m.setUnloaded(did, "")
+		m.Change(app.Snapshot, did, numbered(0, 2, 1))
+		again := newTap(t, m.Shard)
+		if at < version.Sixth {
+			require.Greater(t, again.req.From.Slot+again.req.Consumer.SlotShift, first.req.From.Slot+first.req.Consumer.SlotShift, "all ids are new")
+			continue
+		}
+		again.readToEnd()
+		require.Equal(t, first.req.Consumer.SlotShift, again.req.Consumer.SlotShift)
+		require.Equal(t, first.log, again.log[:len(first.log)])
+	}
+}
+
+// Programs of version 5 give an account one turn, and a replica of either may make the next page.
+func TestATapThatWasResumedBeforeTheRaiseKeepsTheTurnsOfVersion5(t *testing.T) {
+	m, did := resumedTap(t, version.PacksInColumns, 2)
+	for _, now := range []int{version.PacksInColumns, version.Sixth} {
+		m.raiseTo(now)
+		k, turns := newTap(t, m.Shard), 0
+		k.readToEnd()
+		for _, line := range k.log[1:] { // after the takedown
+			if line == "status "+did {
+				turns++
+			}
+		}
+		require.Equal(t, 1, turns, k.log)
+	}
+}
+
+func TestASecondReadingGivesTapNoOtherHandleInTheSameSlot(t *testing.T) {
+	m, did := mirrorOfOne(t)
+	claim := func(handle string) { m.Edit(did, func(_ changelog.Update, s *actor.State) { s.Handle = handle }) }
+	claim("old.test")
+	m.Change(app.Snapshot, did, numbered(0, 1, 1))
+	newTap(t, m.Shard).readToEnd()
+	claim("new.test")
+	m.Change(app.Identity, did, nil)
+
+	var handles []string
+	for req, done := newTap(t, m.Shard).req, false; !done; {
+		page, err := m.Read(req)
+		require.NoError(t, err)
+		for _, item := range page.Items {
+			part, err := changelog.DecodePart(item.Data)
+			require.NoError(t, err)
+			handles = append(handles, part.Handle)
+		}
+		req.From, req.Path, done = page.Next, page.Path, page.AtEnd
+	}
+	require.Equal(t, []string{"", "new.test"}, handles)
 }

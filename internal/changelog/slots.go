@@ -3,6 +3,7 @@ package changelog
 import (
 	"fmt"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -16,6 +17,21 @@ var errRenumbered = fmt.Errorf("%w: a repo was erased or damaged, so the items h
 func (cs *Consumers) Renumber(u Update, upTo uint64) {
 	for _, c := range cs.byName {
 		if p := c.ack.Position; c.givesOutSlots() && p.Log < upTo && !p.lapsed(u.Header.Changes, c.Consumer) {
+			cs.shift(u, c, unackedSlots)
+			u.PutConsumer(c.Consumer)
+		}
+	}
+}
+
+// NoteLoad must see each change of a repo's place. An account's new load number takes away the turn of its last one,
+// which a resumed consumer may have been sent and not have acked. With [store.Consumer.EveryLoad] the turn stays.
+func (cs *Consumers) NoteLoad(u Update, was, is actor.InLog) {
+	if was.Load == 0 || was.Load == is.Load {
+		return
+	}
+	for _, c := range cs.byName {
+		p := c.ack.Position
+		if c.givesOutSlots() && c.Resumed != 0 && !c.EveryLoad && was.Load <= c.Granted && (p.Loads < was.Load || p.StaleLoads == 0) && !p.lapsed(u.Header.Changes, c.Consumer) {
 			cs.shift(u, c, unackedSlots)
 			u.PutConsumer(c.Consumer)
 		}

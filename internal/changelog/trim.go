@@ -87,6 +87,11 @@ const (
 // go first, so that no reader gets an entry without those before it. It stops at an
 // earlier purge, which has its own erasure and its own readers to tell.
 func Erase(v store.View, w *store.Writes, erasure store.Erasure) error {
+	if purge, _, err := entryAt(v, erasure.Purge); err != nil {
+		return err
+	} else if purge.form == formUnloaded {
+		return eraseDeletes(v, w, erasure)
+	}
 	for rows, size := w.Rows()+eraseRows, w.Len()+eraseBytes; erasure.Next != 0 && w.Rows() < rows && w.Len() < size; {
 		e, found, err := entryAt(v, erasure.Next)
 		if err != nil {

@@ -29,6 +29,8 @@ const (
 	deflateBytes = 1280 << 10
 	// clocksApart is more than a shard's positions are ahead of this node's clock.
 	clocksApart = time.Minute
+	// refusalWait is how long a client has to read that it has missed events.
+	refusalWait = time.Hour
 	// maxReasonBytes is what a close frame holds.
 	maxReasonBytes = 123
 )
@@ -70,12 +72,9 @@ type protocol interface {
 // newSession is for a client that is to be sent everything from a position on.
 // If it has a seq, given is the latest position at which that can have been made.
 func (h *Handler) newSession(r *http.Request, p protocol, from, given uint64, resumes bool) *session {
-	s := &session{protocol: p, feed: h.Feed, claim: memory.ClaimOf(r.Context()), socket: new(batchedConn), updates: make(chan selection), unsent: from}
-	if resumes {
-		var young bool
-		if s.cursor, s.lostUntil, young = h.clamp(r.Context()); young && given > s.lostUntil {
-			s.lostUntil = min(s.lostUntil, max(from, 1)-1) // A seq can point further back than it need, to before there was anything to miss.
-		}
+	s := &session{protocol: p, feed: h.Feed, claim: memory.ClaimOf(r.Context()), socket: new(batchedConn), updates: make(chan selection), hasRead: resumes}
+	if s.beginning = h.begin(r.Context(), from, resumes); s.young && given > s.lostUntil {
+		s.lostUntil = min(s.lostUntil, max(s.unsent, 1)-1) // A seq can point further back than it need, to before there was anything to miss.
 	}
 	if s.misses() {
 		h.Logger.Warn("the change log lacks events after a Jetstream client's cursor", "client", r.RemoteAddr, "cursor", from)
@@ -86,6 +85,11 @@ func (h *Handler) newSession(r *http.Request, p protocol, from, given uint64, re
 // misses reports whether the log lacks some of what a new session is to send.
 func (s *session) misses() bool { return s.lostUntil != 0 && s.lostUntil >= s.unsent }
 
+// outdated returns the fields of the message which says that.
+func (s *session) outdated() []byte {
+	return fmt.Appendf(nil, `"name":"OutdatedCursor","message":"the log may lack events up to the time %d"`, s.lostUntil)
+}
+
 // upgrade has replied if it fails.
 func (s *session) upgrade(w http.ResponseWriter, r *http.Request, upgrader websocket.Upgrader, header http.Header) bool {
 	var err error
@@ -95,13 +99,17 @@ func (s *session) upgrade(w http.ResponseWriter, r *http.Request, upgrader webso
 }
 
 func (h *Handler) serve(r *http.Request, s *session, req request) {
-	if s.cursor != nil {
-		s.unsent = max(s.unsent, lowest(s.cursor)+1)
-	}
+	s.unsent = max(s.unsent, lowest(s.cursor)+1)
 	defer h.clock.use(h.Node)()
 	ctx, cancel := context.WithCancelCause(r.Context())
 	// Break a write that is blocked on a client who does not read.
-	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, func() { s.conn.Close() }) })
+	closeSoon := func() { time.AfterFunc(time.Second, func() { s.conn.Close() }) }
+	defer context.AfterFunc(r.Context(), closeSoon)()
+	context.AfterFunc(ctx, func() {
+		if !errors.Is(context.Cause(ctx), changelog.ErrLapsed) {
+			closeSoon()
+		}
+	})
 	hungUp := make(chan struct{})
 	go func() {
 		defer close(hungUp)
@@ -112,14 +120,26 @@ func (h *Handler) serve(r *http.Request, s *session, req request) {
 	cancel(s.run(ctx))
 	if err := context.Cause(ctx); errors.Is(err, changelog.ErrLapsed) {
 		h.Logger.Warn("a Jetstream client misses events", "client", r.RemoteAddr, "reason", err)
+		// Whatever a client sends to a closed socket resets the connection, and one that is behind would never read this.
+		defer time.AfterFunc(refusalWait, func() { s.conn.Close() }).Stop()
 		s.protocol.lapsed(s.conn)
 		s.sayWhy(errLapsed)
+		<-hungUp
+		s.awaitHangUp()
 	} else if !errors.Is(err, errHungUp) {
 		h.Logger.Debug("Jetstream connection ended", "reason", err)
 		s.sayWhy(err)
 	}
 	<-hungUp
 	s.conn.Close()
+}
+
+// awaitHangUp drops what the client sends meanwhile.
+func (s *session) awaitHangUp() {
+	s.conn.SetPingHandler(func(string) error { return nil })
+	for err := error(nil); err == nil; {
+		_, _, err = s.conn.NextReader()
+	}
 }
 
 // selection is a filter, and a context that ends when it is replaced.
@@ -138,11 +158,10 @@ type session struct {
 	// deflates is set if the client has offered compression.
 	deflates bool
 
-	// Everything up to cursor has been sent, and so has everything before the position unsent.
-	cursor feed.Cursor
-	unsent uint64
-	// lostUntil is the position up to which the handshake has owned up to missing events.
-	lostUntil uint64
+	// Its cursor and unsent move on.
+	beginning
+	// hasRead is set if the client has had an earlier connection or filter.
+	hasRead bool
 }
 
 // readUpdates hands run the first filter and each that replaces it. It returns why it stopped.
@@ -229,9 +248,10 @@ func (s *session) deliver(sel selection) error {
 	}
 	defer s.claim.Add(-sel.memory())
 	options := feed.Options{Since: changelog.TimeOf(s.unsent), From: s.cursor, Excused: s.lostUntil, Spec: sel.spec}
-	if s.cursor != nil { // Nothing says what it was denied before.
+	if s.hasRead { // Nothing says what it was denied before.
 		options.Denied = changelog.PositionAt(time.Now().Add(clocksApart))
 	}
+	s.hasRead = true
 	sub, err := s.feed.Open(sel.ctx, options)
 	if err != nil {
 		return err

@@ -3,13 +3,12 @@ package jetstream
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/feed"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 const (
@@ -23,26 +22,51 @@ const (
 // errLapsed is a close frame's reason.
 var errLapsed = errors.New("CursorLapsed: the log lacks events that you had yet to get; a new connection goes on without them")
 
-// clamp returns where each shard's log starts, the position up to which events may be missing, and whether that is only because the mirror began then.
-func (h *Handler) clamp(ctx context.Context) (_ feed.Cursor, lostUntil uint64, young bool) {
+// beginning is where a connection begins, by the shards' own positions. This node's clock may be ahead of their leaders'.
+type beginning struct {
+	// Everything up to cursor has been sent, and so has everything before the position unsent.
+	cursor feed.Cursor
+	unsent uint64
+	// lostUntil is the position up to which the handshake owns up to missing events.
+	lostUntil uint64
+	// began is when the mirror did, and young says that it has lost nothing since.
+	began uint64
+	young bool
+}
+
+// begin is for a client that resumes at a position, or else wants all that is logged from now on.
+func (h *Handler) begin(ctx context.Context, from uint64, resumes bool) beginning {
+	logs := h.logsAt(ctx, from)
+	b := beginning{cursor: make(feed.Cursor, len(logs)), unsent: from, young: true}
+	for shard, log := range logs {
+		if log.Head == 0 {
+			continue
+		}
+		b.cursor[shard].Log, b.unsent = log.Head, min(b.unsent, log.Head+1)
+		if resumes {
+			whole := max(log.Start, log.Began, changelog.LastLoss(&log), log.Unsure)
+			b.cursor[shard].Log = max(log.Start, log.Began, min(log.Head, max(from, 1)-1))
+			b.lostUntil, b.began, b.young = max(b.lostUntil, whole), max(b.began, log.Began), b.young && whole == log.Began
+		}
+	}
+	return b
+}
+
+// logsAt returns the shards' logs, with the idle ones advanced if they have not come to a position's second. That of a silent shard is zero.
+func (h *Handler) logsAt(ctx context.Context, position uint64) []store.ChangeLog {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	starts := make(feed.Cursor, h.Node.Shards())
-	whole := make([]uint64, len(starts)) // Each shard's log has all after this.
-	var lost atomic.Bool
+	logs := make([]store.ChangeLog, h.Node.Shards())
 	var asking sync.WaitGroup
-	for shard := range starts {
+	for shard := range logs {
 		asking.Go(func() {
-			tail, err := h.Node.TailChanges(ctx, shard, 0, 0)
-			if err == nil { // Any shard knows when the mirror began, or was restored.
-				time.AfterFunc(clampPatience, cancel)
-			}
-			starts[shard].Log, whole[shard] = max(tail.Log.Start, tail.Log.Began), max(tail.Log.Start, tail.Log.Began, changelog.LastLoss(&tail.Log), tail.Log.Unsure)
-			if whole[shard] > tail.Log.Began {
-				lost.Store(true)
+			_ = h.Node.AdvanceLog(ctx, shard, changelog.TimeOf(wholeSeconds(position))) // A failure only holds time_us back.
+			if tail, err := h.Node.TailChanges(ctx, shard, 0, 0); err == nil {
+				logs[shard] = tail.Log
+				time.AfterFunc(clampPatience, cancel) // Any shard knows when the mirror began, or was restored.
 			}
 		})
 	}
 	asking.Wait()
-	return starts, slices.Max(whole), !lost.Load()
+	return logs
 }

@@ -29,6 +29,7 @@ func (f *fixture) lose(shard int) (position uint64) {
 
 func TestACursorThatIsOlderThanTheLogIsMovedUpAndToldSo(t *testing.T) {
 	f := start(t, -1)
+	time.Sleep(time.Second) // The cursors are then this mirror's own.
 	lost := f.lose(1)
 	f.commit(1, create(post, "kept", ""))
 	for cursor, want := range map[uint64]string{lost - second: strconv.FormatUint(lost, 10), lost + 2*second: ""} {
@@ -38,6 +39,7 @@ func TestACursorThatIsOlderThanTheLogIsMovedUpAndToldSo(t *testing.T) {
 		resp.Body.Close()
 		require.Equal(t, want, resp.Header.Get(LostHeader))
 		if want != "" {
+			require.Equal(t, "info", client{conn, t}.next().Kind)
 			require.Equal(t, "kept", client{conn, t}.next().Commit.RKey)
 		}
 		conn.Close()
@@ -102,5 +104,6 @@ func TestAClientIsToldThatADamagedReposResyncMayLackDeletes(t *testing.T) {
 	defer conn.Close()
 	resp.Body.Close()
 	require.Equal(t, fmt.Sprint(f.shards[0].State(didOf(0)).InLog.Last), resp.Header.Get(LostHeader))
+	require.Equal(t, "info", client{conn, t}.next().Kind)
 	require.Equal(t, "a", client{conn, t}.next().Commit.RKey, "it goes on with what the resync has")
 }

@@ -31,6 +31,7 @@ func TestAClientThatIsPastTheTimeOfATrustIsToldWhenTheShardIs(t *testing.T) {
 	defer conn.Close()
 	resp.Body.Close()
 	require.NotEmpty(t, resp.Header.Get(LostHeader))
+	require.Equal(t, "info", client{conn, t}.next().Kind)
 	for _, want := range []string{"early", "late"} {
 		require.Equal(t, want, client{conn, t}.next().Commit.RKey)
 	}

@@ -51,7 +51,7 @@ func (h *Handler) ServeEvents(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if s.misses() { // The reader learns why a connection has ended.
-		_ = p.write(s.conn, fmt.Appendf(nil, envelope+`info","name":"OutdatedCursor","message":"the log may lack events up to the time %d"}}`, s.lostUntil))
+		_ = p.write(s.conn, fmt.Appendf(nil, envelope+`info",%s}}`, s.outdated()))
 	}
 	h.serve(r, s, request{filter: req.filter})
 }

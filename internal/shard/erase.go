@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -57,7 +56,10 @@ func (l *Leader) finishErasures() error {
 		purges, err := changelog.AsidePurges(l.view, did)
 		if err != nil {
 			return err
-		} else if !mayWait[did] || !l.needed(purges) {
+		}
+		if rid, err := l.eraseFromOwnLogs(did, mayWait[did]); err != nil {
+			return err
+		} else if rid && (!mayWait[did] || !l.needed(purges)) {
 			done = append(done, did)
 		}
 	}
@@ -76,7 +78,7 @@ func (l *Leader) finishErasures() error {
 }
 
 // dueErasures returns the accounts whose erasure can take a step, each with whether it may still wait for
-// consumers, and whether any was ever loaded. Consumers that keep up get a moment to read the purge in the log.
+// consumers, and whether any has had an entry. Consumers that keep up get a moment to read the purge in the log.
 func (l *Leader) dueErasures() (mayWait map[string]bool, logged bool, err error) {
 	rounds, limits := &l.erasures, l.env.Limits
 	pending, err := l.view.Exclusions(store.Excluded{In: store.Erasing, Name: rounds.after}, store.Erasing, erasingAtOnce)
@@ -107,7 +109,7 @@ func (l *Leader) dueErasures() (mayWait map[string]bool, logged bool, err error)
 		if err != nil {
 			return nil, false, err
 		} else if patient := age < limits.Grace || !hurried && age < limits.ErasureWait; !patient || !waits {
-			mayWait[did], logged = patient, logged || s.Rev != 0
+			mayWait[did], logged = patient, logged || s.Rev != 0 || s.InLog.Last != 0
 		}
 	}
 	return mayWait, logged, nil
@@ -121,7 +123,8 @@ func (l *Leader) onlyWaits(did string, s *actor.State) (bool, error) {
 		return false, err
 	}
 	purges, err := changelog.AsidePurges(l.view, did)
-	return l.needed(purges), err
+	_, unread := l.inOwnLogs(s)
+	return unread || l.needed(purges), err
 }
 
 // needed reports whether some consumer needs any of these purges.
@@ -133,17 +136,6 @@ func (l *Leader) needed(purges []changelog.Entry) (needed bool) {
 }
 
 func (l *Leader) eraseFromLogs(mayWait map[string]bool) error {
-	// The consumers' own logs of format 1 cannot lose one repo, so they go whole.
-	for more := true; more; {
-		err := l.UpdateConsumers(l.ctx, func(u changelog.Update, cs *changelog.Consumers) error {
-			name := cs.OwnLogDue(math.MaxUint64)
-			more = name != ""
-			return cs.DeleteOwnLog(u, l.view, name)
-		})
-		if err != nil {
-			return err
-		}
-	}
 	err := l.eraseEntries(func() ([]store.Erasure, error) {
 		erasures, err := changelog.OldestErasures(l.view, maps.Keys(mayWait))
 		for i := range erasures {
@@ -222,6 +214,9 @@ func (l *Leader) clearErased(ctx context.Context) error {
 			return err
 		}
 		s, err := l.view.State(next[0].Name)
+		if err == nil && isPurged(&s) {
+			_, err = l.eraseFromOwnLogs(next[0].Name, false)
+		}
 		if err != nil {
 			return err
 		}

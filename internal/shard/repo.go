@@ -291,6 +291,7 @@ func (r *repo) save(p *change.Prepared) error {
 		}
 		if changelog.NeverLoaded(e.Changes(), r.DID, &r.State, r.Status != r.saved.Status) || changelog.Retell(e.Changes(), r.DID, &r.State) || changed {
 			changelog.NoteHiding(e.Changes(), &r.State)
+			l.consumers.NoteLoad(e.Changes(), r.saved.InLog, r.InLog)
 			changelog.NoteUnloaded(e.Changes(), r.DID, &r.saved.State, &r.State)
 			l.stored.add(r.DID)
 			e.SetState(&r.saved, &r.Repo)

@@ -210,7 +210,7 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 	l := r.l
 	switch w := l.world(); ev.Kind {
 	case verify.KindIdentity:
-		r.AnnouncedOn(w, actor.Time(ev.Date))
+		r.announced(w, ev)
 	case verify.KindAccount:
 		if c := (actor.Claim{Active: ev.Active, Status: ev.Status, Relay: relay}); l.jobs.HasSay(relay, &r.State) {
 			r.Account(w, c)
@@ -241,6 +241,8 @@ func (r *repo) takeCommit(w actor.World, ev *verify.Event, f firehose.Frame) act
 func (r *repo) offer(ev *verify.Event, from *actor.Stored, arrived time.Time) actor.Outcome {
 	v := r.judge(ev, from, arrived)
 	switch v.Outcome {
+	case actor.Ignore:
+		r.l.fail(r.tellDeletes(ev))
 	case actor.Wait:
 		r.startVetting()
 	case actor.Reject:

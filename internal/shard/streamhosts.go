@@ -66,7 +66,7 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 	case r.Host != f.Host, isStatus:
 		return hoststream.Use{Costly: true}
 	case ev.Kind == verify.KindIdentity:
-		r.AnnouncedOn(w, actor.Time(ev.Date))
+		r.announced(w, ev)
 		return hoststream.Use{Costly: true}
 	case l.env.Hosts.Banned(r.Host), slices.ContainsFunc(l.env.Hosts.Relays(), r.HeldBy):
 		return hoststream.Use{}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // An app finishes a request although its caller has hung up. So a hub that stops leaves its requests open,
@@ -69,7 +70,7 @@ func (s *Service) endRequests(posters *sync.WaitGroup) {
 	late := time.AfterFunc(drainPatience, func() {
 		ctx, cancel := context.WithTimeout(context.Background(), lookPatience)
 		defer cancel()
-		s.askOpen.CallNodes(ctx, openQuestion{GivenUp: s.requests.repos(stoppedNode)})
+		s.openRepos(ctx, openQuestion{GivenUp: s.requests.repos(stoppedNode)})
 		s.requests.cancel()
 	})
 	if posters.Wait(); !late.Stop() {
@@ -114,12 +115,22 @@ func (s *Service) renew(h *hub, p *poster, t *term) {
 func (s *Service) holdBackOpen(ctx context.Context, p *poster) bool {
 	ctx, cancel := context.WithTimeout(ctx, lookPatience)
 	defer cancel()
-	open := map[string]bool{}
-	for _, answer := range s.askOpen.CallNodes(ctx, openQuestion{Poster: p.id}) {
-		for _, did := range answer.Resp {
-			open[did] = true
-		}
-	}
+	open := s.openRepos(ctx, openQuestion{Poster: p.id})
 	p.outbox.holdBack(open)
 	return len(open) > 0
+}
+
+// openRepos asks all nodes, or before [version.Sixth] only this one.
+func (s *Service) openRepos(ctx context.Context, q openQuestion) map[string]bool {
+	dids := s.requests.repos(q.Poster)
+	if s.node.Cluster().ActiveVersion() >= version.Sixth {
+		for _, answer := range s.askOpen.CallNodes(ctx, q) {
+			dids = append(dids, answer.Resp...)
+		}
+	}
+	open := map[string]bool{}
+	for _, did := range dids {
+		open[did] = true
+	}
+	return open
 }

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,10 +16,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/handles"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -94,4 +97,34 @@ func TestAHubStopsOnceItsSavedAckHasLapsed(t *testing.T) {
 	}, testenv.Patience, 200*time.Millisecond)
 	require.ErrorIs(t, context.Cause(h.ctx), changelog.ErrLapsed)
 	require.ErrorContains(t, node.ResumeConsumer(t.Context(), Consumer), "cannot be resumed")
+}
+
+// No hub lives as long as a lease.
+func TestARunOfErasuresDoesNotSilenceTheWebhook(t *testing.T) {
+	s := startTwoShards(t)
+	var posted atomic.Bool
+	s.postTo(t, func(wireEvent) int {
+		posted.Store(true)
+		return http.StatusOK
+	})
+	require.Eventually(t, func() bool {
+		if h := s.hub.Load(); h != nil {
+			h.stop(errErased)
+		}
+		return posted.Load()
+	}, testenv.Patience, leaseFor/2)
+}
+
+func TestALookSaysNothingOfALapseBeforeVersion6(t *testing.T) {
+	s := changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{Cluster: 1})
+	_, err := s.Open(changelog.Opening{Name: Consumer, Numbered: true})
+	require.NoError(t, err)
+	for _, at := range []int{version.PacksInColumns, version.Sixth} {
+		s.Update(func(u changelog.Update, _ *changelog.Consumers) {
+			u.Header.Format, u.Header.Changes.Start = at, u.Header.Changes.Head
+		})
+		state, err := readShardState(s.View, struct{}{})
+		require.NoError(t, err)
+		require.Equal(t, at == version.Sixth, state.Lapsed)
+	}
 }

@@ -25,12 +25,18 @@ func (fn roundTrip) RoundTrip(r *http.Request) (*http.Response, error) { return 
 
 // postFor posts shard 0 in virtual time. The app sees one request at a time, and takes 10 ms to answer with a status.
 func (r *rig) postFor(length time.Duration, answer func(at time.Duration, e wireEvent) int) {
+	r.postFrom(0, length, answer)
+}
+
+// postFrom is postFor with a lease that begins late.
+func (r *rig) postFrom(leaseAt, length time.Duration, answer func(at time.Duration, e wireEvent) int) {
 	r.read(0, 1<<30)
 	synctest.Test(r.t.(*testing.T), func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), length)
 		defer cancel()
 		p := newPoster(Config{Webhook: Webhook{URL: "http://app.test", Password: "secret"}, Logger: slog.New(slog.DiscardHandler)}, r.queue, newOpenRequests())
-		p.renewed.Store(new(time.Now().Add(length)))
+		time.AfterFunc(leaseAt, func() { p.renewed.Store(new(time.Now().Add(length))) })
+		synctest.Wait()
 		began, one := time.Now(), new(sync.Mutex)
 		r.queue.now, p.client.Transport = time.Now, roundTrip(func(req *http.Request) (*http.Response, error) {
 			defer time.Sleep(10 * time.Millisecond)
@@ -44,7 +50,9 @@ func (r *rig) postFor(length time.Duration, answer func(at time.Duration, e wire
 		})
 		go func() {
 			for syncx.Sleep(ctx, time.Second) {
-				r.queue.sweep(time.Now().Add(-5 * time.Second))
+				if _, late := r.queue.sweep(time.Now().Add(-5 * time.Second)); time.Since(began) < leaseAt {
+					assert.Empty(t, late, "nothing has been posted yet")
+				}
 			}
 		}()
 		p.run(ctx)
@@ -103,6 +111,18 @@ func TestABackfillThatAlwaysFailsShutsNoOtherOut(t *testing.T) {
 		if e.Record.DID == alice {
 			return 500
 		}
+		handled++
+		return 200
+	})
+	require.Equal(t, 10, handled)
+}
+
+func TestNoEventIsLateWhileTheLeaseIsAwaited(t *testing.T) {
+	const leaseAt = 20 * time.Second
+	r, handled := newRig(t, 1), 0
+	r.appendRecords(app.Snapshot, alice, 2, 10)
+	r.postFrom(leaseAt, leaseAt+2*time.Second, func(at time.Duration, _ wireEvent) int {
+		assert.GreaterOrEqual(t, at, leaseAt)
 		handled++
 		return 200
 	})

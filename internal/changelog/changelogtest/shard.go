@@ -37,6 +37,7 @@ func NewStore(tb testing.TB) *pebble.DB {
 // Shard writes as a leader would. It is safe for concurrent use.
 type Shard struct {
 	tb   testing.TB
+	skew time.Duration
 	View store.View
 
 	mu        sync.Mutex
@@ -47,7 +48,12 @@ type Shard struct {
 
 // Lead takes over a shard as the store has it.
 func Lead(tb testing.TB, db *pebble.DB, id int, era changelog.Era, old ...changelog.Format1Consumer) *Shard {
-	s := &Shard{tb: tb, View: store.View{Shard: store.Shard(id), Reader: db}, changed: make(chan struct{})}
+	return LeadAhead(tb, db, id, era, 0, old...)
+}
+
+// LeadAhead is Lead with a wrong clock.
+func LeadAhead(tb testing.TB, db *pebble.DB, id int, era changelog.Era, by time.Duration, old ...changelog.Format1Consumer) *Shard {
+	s := &Shard{tb: tb, skew: by, View: store.View{Shard: store.Shard(id), Reader: db}, changed: make(chan struct{})}
 	var err error
 	s.header, err = s.View.Header()
 	require.NoError(tb, err)
@@ -61,7 +67,7 @@ func Lead(tb testing.TB, db *pebble.DB, id int, era changelog.Era, old ...change
 func (s *Shard) Update(fn func(changelog.Update, *changelog.Consumers)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	u := changelog.Update{Writes: s.View.Shard.NewWrites(), Header: &s.header, Now: time.Now()}
+	u := changelog.Update{Writes: s.View.Shard.NewWrites(), Header: &s.header, Now: time.Now().Add(s.skew)}
 	fn(u, s.consumers)
 	u.PutHeader(&s.header)
 	var batch pebble.Batch
@@ -132,7 +138,7 @@ func (s *Shard) Records(did string) Records {
 
 // Edit changes a repo's state, and logs nothing.
 func (s *Shard) Edit(did string, fn func(changelog.Update, *actor.State)) {
-	s.Update(func(u changelog.Update, _ *changelog.Consumers) {
+	s.Update(func(u changelog.Update, cs *changelog.Consumers) {
 		before := s.State(did)
 		state := before
 		if state.ID == 0 {
@@ -142,6 +148,7 @@ func (s *Shard) Edit(did string, fn func(changelog.Update, *actor.State)) {
 		fn(u, &state)
 		changelog.NeverLoaded(u, did, &state, state.Status != before.Status)
 		changelog.NoteHiding(u, &state)
+		cs.NoteLoad(u, before.InLog, state.InLog)
 		u.PutState(did, &before, &state)
 	})
 }

@@ -1,0 +1,71 @@
+package jetstream
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/gorilla/websocket"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
+	"github.com/larkfeed/atmirror/internal/testenv"
+)
+
+// lead gives the fixture new shards, whose leaders' clocks are ahead of the node's by some time.
+func (f *fixture) lead(ahead time.Duration) {
+	db := changelogtest.NewStore(f.t)
+	for id := range f.shards {
+		f.shards[id] = changelogtest.LeadAhead(f.t, db, id, changelog.Era{Cluster: 1}, ahead)
+	}
+}
+
+func TestAClientOfANodeWithAFastClockMissesNothingFromNowOn(t *testing.T) {
+	f := start(t, -1)
+	f.lead(-30 * time.Second)
+	f.commit(1, create(post, "earlier", ""))
+	live, future := f.dial(""), f.dial(fmt.Sprint("cursor=", time.Now().Add(time.Hour).UnixMicro()))
+	f.commit(1, create(post, "later", ""))
+	require.Equal(t, "later", live.next().Commit.RKey)
+	require.Equal(t, "later", future.next().Commit.RKey)
+}
+
+func TestAClientThatIsBehindStillHearsThatItHasLapsed(t *testing.T) {
+	f := start(t, -1)
+	c := f.dial("cursor=1&requireHello=true")
+	f.lose(2)
+	for range 25 { // It works through what it has been sent.
+		require.NoError(t, c.WriteJSON(map[string]any{"type": "options_update", "payload": struct{}{}}))
+		time.Sleep(100 * time.Millisecond)
+		require.NoError(t, c.WriteMessage(websocket.PingMessage, nil))
+	}
+	_, _, err := c.ReadMessage()
+	require.ErrorContains(t, err, "CursorLapsed")
+}
+
+func TestAClientThatSeesNoHeadersIsToldThatItsCursorIsTooOld(t *testing.T) {
+	f := start(t, -1)
+	lost := f.lose(1)
+	f.commit(1, create(post, "kept", ""))
+	c := f.dial(fmt.Sprint("cursor=", wholeSeconds(lost)))
+	require.Equal(t, "info", c.next().Kind)
+	require.Equal(t, "kept", c.next().Commit.RKey)
+}
+
+func TestACursorFromALostLeaderWhoseClockWasAheadIsToldOfTheLoss(t *testing.T) {
+	f := start(t, -1)
+	f.lead(-2 * time.Minute)
+	db := f.shards[0].View.Reader.(*pebble.DB)
+	for id := range f.shards { // The restore was a minute ago.
+		changelogtest.LeadAhead(t, db, id, changelog.Era{Cluster: 3, Rewound: time.Hour}, -time.Minute)
+		f.shards[id] = changelogtest.Lead(t, db, id, changelog.Era{Cluster: 3, Rewound: time.Hour})
+	}
+	conn, resp, err := websocket.DefaultDialer.Dial(fmt.Sprint(f.url, "cursor=", time.Now().Add(-30*time.Second).UnixMicro()), nil)
+	require.NoError(t, err)
+	defer conn.Close()
+	resp.Body.Close()
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, resp.Header.Get(LostHeader)) })
+}

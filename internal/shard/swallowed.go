@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/verify"
+	"github.com/larkfeed/atmirror/internal/version"
+)
+
+// announced takes an #identity event. Each relay brings its own copy.
+func (r *repo) announced(w actor.World, ev *verify.Event) {
+	last := r.AnnouncedFor
+	if r.AnnouncedOn(w, actor.Time(ev.Date)); r.AnnouncedFor != last {
+		r.HandleAnnounced(ev.Handle)
+	}
+}
+
+// tellDeletes logs those of a commit that the first load covers, for readers who know the repo from elsewhere.
+func (r *repo) tellDeletes(ev *verify.Event) error {
+	l := r.l
+	if r.Rev != 0 && r.InLog.Ahead == 0 || l.log.Version() < version.Sixth {
+		return nil
+	}
+	filters, wanted := l.changes.Filters()
+	deletes := slices.DeleteFunc(r.SwallowedDeletes(r.commitWorld(), ev), func(op atp.Op) bool { return !filters[wanted].Match(op.Collection()) })
+	if len(deletes) == 0 {
+		return nil
+	} else if err := r.settle(); err != nil {
+		return err
+	} else if told, err := changelog.DeletesAreTold(l.view, r.InLog, ev.Rev); told || err != nil {
+		return err
+	}
+	if deletes = slices.DeleteFunc(deletes, r.mayHold); len(deletes) == 0 {
+		return nil
+	}
+	slices.SortFunc(deletes, func(a, b atp.Op) int { return strings.Compare(a.Path, b.Path) })
+	after := r.afterSave()
+	t, err := l.log.Submit(func(e *entry.Entry) {
+		changelog.TellDeletes(e.Changes(), r.DID, &r.State, ev.Rev, deletes)
+		l.stored.add(r.DID)
+		e.SetState(&r.saved, &r.Repo)
+		e.After(after)
+	})
+	if err == nil {
+		l.expected.saved(&r.Repo)
+		r.last = t
+	}
+	return err
+}
+
+// mayHold reports whether the record has been made again, or that cannot be read.
+func (r *repo) mayHold(op atp.Op) bool {
+	if r.Loaded() {
+		for range r.l.view.Records(r.Copy, op.Path, op.Path+"\x00", false) { //nolint:errcheck // An error leaves it in doubt.
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,48 @@
+package upgrades_test
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/machine"
+	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/testenv"
+)
+
+func TestAnErasureWaitsForTheBacklogsOfFormat1(t *testing.T) {
+	t.Parallel()
+	const from, nobody = "testdata/consumers-1", "http://127.0.0.1:1"
+	fixture := readConsumersFixture(t, from)
+	behind := slices.DeleteFunc(slices.Sorted(maps.Keys(shown(fixture.Repos))), func(did string) bool {
+		return fixture.Consumers["following"].Held[did].Rev == fixture.Repos[did].Rev
+	})[:1]
+	node, err := engine.Start(machine.With(t.Context(), machine.Machine{FS: machine.Of(t.Context()).FS, Net: offline{machine.TCP}}), engine.Config{
+		Dir: copyNode(t, from), Relays: []string{nobody}, PLC: nobody, Logger: slog.New(slog.DiscardHandler), LogLimits: shard.LogLimits{Grace: time.Millisecond},
+	})
+	require.NoError(t, err)
+	defer node.Close()
+	require.Eventually(t, func() bool { return node.Ready() == nil }, testenv.Patience, 10*time.Millisecond)
+
+	require.NoError(t, node.Erase(t.Context(), behind))
+	require.Never(t, func() bool {
+		counts, _ := node.Erasures().Counts(t.Context())
+		return slices.Max(append(counts, 0)) > 0
+	}, 4*time.Second, 100*time.Millisecond)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		report, _ := node.Erasures().Report(t.Context(), behind[0])
+		assert.Contains(c, report.WaitingFor, "following")
+	}, testenv.Patience, 100*time.Millisecond)
+
+	require.NoError(t, node.HurryErasures(t.Context(), behind))
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		report, _ := node.Erasures().Report(t.Context(), behind[0])
+		assert.True(c, report.Done, report.WaitingFor)
+	}, testenv.Patience, 100*time.Millisecond)
+}

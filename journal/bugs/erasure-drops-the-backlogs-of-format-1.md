@@ -1,0 +1,11 @@
+# After an upgrade from the first release, one erasure destroyed the consumers' backlogs
+
+**Found by** an independent, model-run test of the clients and connectors (t-clients-1). Consumers that were one commit behind lapsed after 30 s.
+
+**Cause.** Logs of format 1 cannot lose one repo, and every erasure deleted them at once.
+
+**Fix.** Only an account that format 1 knew concerns them. Its erasure waits for the consumers that are behind in them, for the usual day, and names them.
+
+**Left.** A backup in that time still deletes them, since it must not hold the account.
+
+**Tests.** `TestAnErasureWaitsForTheBacklogsOfFormat1`.
