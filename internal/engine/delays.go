@@ -17,6 +17,14 @@ func (n *Node) relayDelays() map[string]float64 {
 	return seconds
 }
 
+// streamDelay is the age in seconds at which commits first arrive, from whatever source.
+func (n *Node) streamDelay(relays map[string]float64) float64 {
+	if age, covers := n.env.Cover.Delay(time.Now()); covers {
+		return min(leastOf(relays), age.Round(time.Millisecond).Seconds())
+	}
+	return leastOf(relays)
+}
+
 func leastOf(delays map[string]float64) float64 {
 	if len(delays) == 0 {
 		return 0

@@ -81,7 +81,8 @@ type Stats struct {
 	OldestSeconds float64 `json:"oldest_s"`
 	// ClockSeconds is how far the machine's clock is ahead of the relays' and the directory's.
 	ClockSeconds float64 `json:"clock_ahead_s"`
-	// RelayLateSeconds is how old each relay's commits are when they reach this node, which Lag does not count. StreamLateSeconds is the least.
+	// RelayLateSeconds is how old each relay's commits are when they reach this node, which Lag does not count.
+	// StreamLateSeconds is the least of those, or that of hosts' own streams while they make up for the relays.
 	RelayLateSeconds  map[string]float64 `json:"relay_late_s,omitempty"`
 	StreamLateSeconds float64            `json:"stream_late_s"`
 	// Staleness and Unloaded are of the shards that the node leads.
@@ -134,7 +135,7 @@ func (n *Node) Stats() Stats {
 	if s.Dropped, s.DroppedTotal = n.DroppedHosts(); n.isWired() {
 		s.HostStreams = n.hostStreams.Open()
 	}
-	s.StreamLateSeconds = leastOf(s.RelayLateSeconds)
+	s.StreamLateSeconds = n.streamDelay(s.RelayLateSeconds)
 	for i := range c.Lag {
 		s.Lag = append(s.Lag, c.Lag[i].Load())
 	}

@@ -40,6 +40,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
+	"github.com/larkfeed/atmirror/internal/staleness"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -88,6 +89,8 @@ type Env struct {
 	Spacing entry.Spacing
 
 	Sightings hoststream.Sightings
+	// Cover says whether hosts' own streams make up for late relays.
+	Cover staleness.Cover
 
 	lookups    lookupBudget
 	replaced   replacedBudget

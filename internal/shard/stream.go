@@ -221,6 +221,7 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 		l.env.sawEvent(r.Host, ev.Rev, f.At)
 		if r.Served() {
 			l.env.Sightings.Relayed(r.Host, l.env.notAhead(ev.Rev))
+			l.env.Cover.FromRelay(r.Host, ev.Rev, l.env.ageAt(ev.Rev, f.At), ev.Rev <= max(r.Rev, r.Seen), time.Now())
 		}
 		r.Carried(w, relay, ev)
 		r.takeCommit(w, ev, f)

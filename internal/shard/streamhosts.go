@@ -92,7 +92,15 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 	if !known || unsound {
 		return hoststream.Use{Costly: true}
 	}
+	if use.Rev != 0 {
+		l.env.Cover.FromHost(r.Host, use.Rev, l.env.ageAt(use.Rev, arrived))
+	}
 	return use
+}
+
+// ageAt returns how old a commit was when it arrived, by its host's clock.
+func (e *Env) ageAt(rev atp.Rev, arrived time.Time) time.Duration {
+	return e.Wall.Agreed().Sub(rev.Time()) - time.Since(arrived)
 }
 
 // notAhead caps a revision at about the present, so that one account's fast clock does not outrank its host's later commits.
