@@ -66,8 +66,10 @@ func (s service) search(r *http.Request) (any, error) {
 		return nil, httpjson.BadRequest("q can be %d bytes long", maxQueryBytes)
 	}
 	q := query{words: distinctWords(text), tags: hashtags(text)}
-	if len(q.words) == 0 || len(q.words) > maxQueryWords {
-		return nil, httpjson.BadRequest("q must hold from 1 to %d words", maxQueryWords)
+	if len(q.words) == 0 {
+		return nil, httpjson.BadRequest("a search needs a word of letters or digits; emoji and punctuation are not searched")
+	} else if len(q.words) > maxQueryWords {
+		return nil, httpjson.BadRequest("a search can have at most %d words", maxQueryWords)
 	}
 	limit, err := httpjson.Limit(r, 25, maxResults)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // troubles names the conditions that can be listed, as [Counts] does.
@@ -27,6 +28,7 @@ type troubleReads struct {
 	troubled         *rpc.Method[troubledRequest, troubledPage]
 	describeTroubled *rpc.Method[describeRequest, []RepoInfo]
 	repairing        *rpc.Method[string, bool]
+	toRepair         *rpc.Method[string, int]
 }
 
 type troubledRequest struct {
@@ -52,6 +54,10 @@ func (q *Service) registerTroubleReads() troubleReads {
 		repairing: OnReplica(q.views, "host.repairing", func(v store.View, host string) (bool, error) {
 			dids, err := v.Wanted(store.Queue{Host: host, Class: actor.Repair}, "", 1)
 			return len(dids) > 0, err
+		}),
+		toRepair: OnReplica(q.views, "host.repairs", func(v store.View, host string) (int, error) {
+			dids, err := v.Wanted(store.Queue{Host: host, Class: actor.Repair}, "", countedRepairs)
+			return len(dids), err
 		}),
 	}
 }
@@ -104,4 +110,26 @@ func (q *Service) Troubled(ctx context.Context, condition, cursor string, limit 
 func (q *Service) Repairing(ctx context.Context, host string) (bool, error) {
 	shards, err := q.calls.repairing.CallAll(ctx, host)
 	return slices.Contains(shards, true), err
+}
+
+// countedRepairs bounds what each shard reads of a host's queue.
+const countedRepairs = 2000
+
+// RepairQueue is how many of a host's repos wait to be fetched again.
+type RepairQueue struct {
+	Repos int `json:"repos"`
+	// More is set if there were too many to count.
+	More bool `json:"more,omitempty"`
+}
+
+// ToRepair counts what Repairing finds. It counts nothing before [version.Sixth].
+func (q *Service) ToRepair(ctx context.Context, host string) (queue RepairQueue, err error) {
+	if q.cluster.ActiveVersion() < version.Sixth {
+		return queue, nil
+	}
+	shards, err := q.calls.toRepair.CallAll(ctx, host)
+	for _, repos := range shards {
+		queue = RepairQueue{queue.Repos + repos, queue.More || repos == countedRepairs}
+	}
+	return queue, err
 }

@@ -137,6 +137,9 @@ func (b clientBody) Read(p []byte) (n int, err error) {
 func refuseForNow(w http.ResponseWriter, r *http.Request, err error) {
 	if r.URL.Path == tap.ChannelPath {
 		panic(http.ErrAbortHandler) // Tap's client would take an error status as final.
+	} else if opensPage(r) {
+		writeWaitPage(w, err)
+		return
 	}
 	httpjson.WriteError(w, err)
 }

@@ -10,13 +10,17 @@ import (
 const consumerLateAfter = 60
 
 func stateOf(c engine.Consumer) string {
-	switch late := c.Behind > consumerLateAfter; {
+	late := c.Behind > consumerLateAfter
+	silent := !c.AckedAt.IsZero() && time.Since(c.AckedAt).Seconds() > consumerLateAfter
+	switch {
 	case c.Lapsed:
 		return "lapsed"
 	case c.Restored:
 		return "restored"
-	case len(c.Connections) == 0 && (late || !c.AckedAt.IsZero() && time.Since(c.AckedAt).Seconds() > consumerLateAfter):
+	case len(c.Connections) == 0 && (late || silent):
 		return "away"
+	case c.Loading && (silent || late && c.AckedAt.IsZero()):
+		return "behind"
 	case c.Loading:
 		return "loading"
 	case late:

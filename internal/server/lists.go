@@ -55,5 +55,8 @@ func (s *Server) oneHost(r *http.Request, text string) (*Hosts, error) {
 	if err == nil {
 		found.Repairing, err = s.node.Repairing(r.Context(), host)
 	}
+	if err == nil && found.Repairing {
+		found.ToRepair, err = s.node.ToRepair(r.Context(), host)
+	}
 	return found, err
 }

@@ -36,6 +36,20 @@ func directoryOf(nodes map[string]NodeStats) *identity.Progress {
 	return nil
 }
 
+// finishAfterPending allows each loading host the time for its pending repos. Its owner
+// takes every download for a first load, so its own figure is too low after a resync.
+func (all *Hosts) finishAfterPending() {
+	for i := range all.Hosts {
+		h := &all.Hosts[i]
+		if h.State == "loading" && h.FetchRate > 0 {
+			h.FinishSeconds = max(h.FinishSeconds, float64(h.Mirrored.Pending)/h.FetchRate)
+		}
+		if h.FinishSeconds > 0 && (all.Slowest == nil || h.FinishSeconds > all.Slowest.FinishSeconds) {
+			all.Slowest = &h.HostStatus
+		}
+	}
+}
+
 // outlook returns nil unless repos wait. pace is the repos lately loaded a second.
 func outlook(s *Status, pace float64) *Load {
 	if s.Repos == nil || s.Hosts == nil || s.Repos.Pending == 0 && s.Hosts.Listing == 0 {

@@ -69,6 +69,8 @@ type Hosts struct {
 	Cursor string `json:"cursor,omitempty"`
 	// Repairing says, of one host that was asked for, that some of its repos wait to be fetched again.
 	Repairing bool `json:"repairing,omitempty"`
+	// ToRepair counts those.
+	ToRepair query.RepairQueue `json:"to_repair,omitzero"`
 }
 
 // Host is a host's allowance and listing, and the mirror's progress with its repos.
@@ -201,6 +203,7 @@ func (s *Server) hosts(ctx context.Context, q hosts.Query) (*Hosts, error) {
 		}
 		reply.Hosts = append(reply.Hosts, Host{h, progress.Hosts[h.Host]})
 	}
+	reply.finishAfterPending()
 	return reply, nil
 }
 

@@ -8,12 +8,12 @@ import { chart } from "./chart.js";
  * @typedef {{t: number, commits_per_s: number, records_per_s: number, lag_p99_s?: number}} Point
  * @typedef {{known: number, pending: number, failing: number, synchronized: number, behind: number, parked: number, inactive: number, verified_at?: string}} Counts
  * @typedef {{host: string, state: string, error?: string, warning?: string, fetch_rate: number, finish_s?: number, last_sweep?: string, mirrored: Counts}} Host
- * @typedef {{total: number, listing: number, unreachable: number, hosts: Host[], cursor?: string, repairing?: boolean}} Hosts
+ * @typedef {{total: number, listing: number, unreachable: number, hosts: Host[], cursor?: string, repairing?: boolean, to_repair?: {repos: number, more?: boolean}}} Hosts
  * @typedef {{name: string, state: string, error?: string, leads: number, replicas: number}} Member
  * @typedef {{shard: number, leader?: string, wanted: string[], voters?: string[], behind?: string[]}} Shard
  * @typedef {{backfill_paused?: string, pace: {late_s: number, share_cores: number, used_cores: number, overloaded?: boolean}, fetch_failures: number, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
- * @typedef {{name: string, backlog_bytes: number, behind_seconds: number, connections?: Record<string, number>, state: string, log_used: number, detail: string, collections?: string[]}} Consumer
- * @typedef {{collections?: string[], changing: boolean, checked: number, to_fetch: number, waiting_for?: string}} Kept
+ * @typedef {{name: string, backlog_bytes: number, behind_seconds: number, acked_at?: string, connections?: Record<string, number>, state: string, log_used: number, detail: string, collections?: string[]}} Consumer
+ * @typedef {{collections?: string[], changes: number, changing: boolean, checked: number, to_fetch: number, waiting_for?: string}} Kept
  * @typedef {{live: boolean, active: number, behind: number, waiting_commits: number, overdue: number, oldest_s: number, why?: string, dropped_hosts: {summary?: string}}} Staleness
  * @typedef {{name: string, severity: string, message: string}} Alert
  * @typedef {{alerts: Alert[], now: Point, lag_unknown?: string, repos?: Counts & {records: number, kept: Kept}, hosts?: Hosts, consumers?: Consumer[],
@@ -130,6 +130,28 @@ function stalenessView(s) {
   ];
 }
 
+/** The pace of a change of collections is taken over so many seconds. */
+const paceSeconds = { least: 10, most: 120 };
+
+/**
+ * How many repos a change of collections has lately had left.
+ * @type {{change: number, seconds: number, left: number}[]}
+ */
+let refetches = [];
+
+/**
+ * @param {Kept} kept
+ * @returns {string}
+ */
+function describeChange({ changes: change, checked, to_fetch: left }) {
+  if (checked < 1) return `${Math.floor(100 * checked)}% of the repos checked, ${number(left)} found so far to fetch again`;
+  const seconds = performance.now() / 1000;
+  refetches = [...refetches.filter((r) => r.change === change && seconds - r.seconds <= paceSeconds.most), { change, seconds, left }];
+  const [took, fetched] = [seconds - refetches[0].seconds, refetches[0].left - left];
+  const finish = took >= paceSeconds.least && fetched > 0 ? `which takes about ${duration(left * took / fetched)} at the present pace` : "with no finish time just now";
+  return `${number(left)} repos are still to be fetched again, ${finish}`;
+}
+
 /**
  * @param {Status} s
  * @returns {Child[]}
@@ -138,7 +160,7 @@ function loadView({ load, directory, repos }) {
   const kept = repos?.kept.changing ? repos.kept : undefined;
   return [
     kept && el("p", el("b", `The collections are changing to ${kept.collections?.join(", ") ?? "all"}`),
-      `: ${Math.floor(100 * kept.checked)}% of the repos checked, ${kept.to_fetch.toLocaleString()} to fetch again${kept.waiting_for ? `; ${kept.waiting_for}` : ""}.`),
+      `: ${describeChange(kept)}${kept.waiting_for ? `; ${kept.waiting_for}` : ""}.`),
     !kept && repos?.kept.collections && el("p.muted", `Collections kept: ${repos.kept.collections.join(", ")}.`),
     load && el("p", el("b", load.finish_s ? `The first load ends in ${duration(load.finish_s)}` : "The first load has no finish time"), `: ${load.why}.`),
     directory && el("p.muted", `Directory: ${directory.summary}.`),
@@ -209,9 +231,9 @@ function hostsView(all) {
  */
 function consumersView(all) {
   if (!all?.length) return all ? el("p.muted", "None. Connecting to /v1/feed/NAME creates one.") : unknown();
-  return table(["Name", "State", "Connected to", "Behind", "Backlog", "Detail", "Collections"], all.map((c) => [
-    c.name, pill(c.state, ["following", "loading"].includes(c.state), ["away", "behind"].includes(c.state) ? "warn" : "bad"),
-    Object.keys(c.connections ?? {}).join(", ") || "nothing", duration(c.behind_seconds), `${bytes(c.backlog_bytes)}, ${percent(Math.min(c.log_used, 1))} of the log`,
+  return table(["Name", "State", "Connected to", "Behind", "Last ack", "Backlog", "Detail", "Collections"], all.map((c) => [
+    c.name, pill(c.state, c.state === "following" || (c.state === "loading" && Boolean(c.acked_at)), ["loading", "away", "behind"].includes(c.state) ? "warn" : "bad"),
+    Object.keys(c.connections ?? {}).join(", ") || "nothing", duration(c.behind_seconds), when(c.acked_at), `${bytes(c.backlog_bytes)}, ${percent(Math.min(c.log_used, 1))} of the log`,
     c.detail, c.collections?.join(", ") ?? "all",
   ]));
 }
@@ -326,10 +348,11 @@ async function repoView(name) {
 async function hostView(host) {
   const query = new URLSearchParams({ host });
   /** @type {Hosts} */
-  const { hosts } = await followOrder(`/v1/hosts?${query}`, hostResyncOutcome);
+  const { hosts, to_repair: queue } = await followOrder(`/v1/hosts?${query}`, hostResyncOutcome);
   if (!hosts.length) return [el("p", `The mirror does not know the host ${host}. `, link(place("repo", host), "Look it up as a handle."))];
   const waits = order.running && isHeld(hosts[0]) && el("p", `The resync waits, since the host is ${hosts[0].state}.`);
-  return [resyncBar(hosts[0].host, `/v1/hosts/resync?${query}`, `Fetch every repo of ${host} again?`), waits, el("div.scroll", hostTable(hosts))];
+  const left = queue && el("p", `Repos waiting to be fetched again: ${number(queue.repos)}${queue.more ? " or more" : ""}.`);
+  return [resyncBar(hosts[0].host, `/v1/hosts/resync?${query}`, `Fetch every repo of ${host} again?`), waits, left, el("div.scroll", hostTable(hosts))];
 }
 
 /**
