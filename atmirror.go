@@ -72,10 +72,10 @@ type Config struct {
 	// Password, if set, is asked of every HTTP request but the probes and the public paths, for the user "admin". It is
 	// required to listen beyond loopback.
 	Password string
-	// ReadPassword, with any user name, allows the status, the metrics, the protocol's reads, /subscribe and
+	// ReadPassword, with any user name, allows the status, the metrics, the protocol's reads, Jetstream's streams and
 	// an app's reads. It allows no change, backup, profile or feed.
 	ReadPassword string
-	// Public holds paths, such as "/xrpc/" or "/myapp/". The protocol's reads, /subscribe and an app's reads under
+	// Public holds paths, such as "/xrpc/" or "/myapp/". The protocol's reads, Jetstream's streams and an app's reads under
 	// them need no password, and pages on any origin may use them. An app's reads are its routes
 	// for GET, and those wrapped in [ReadOnly].
 	Public []string

@@ -24,7 +24,7 @@ type Ranking struct {
 type Top struct {
 	// Counters are the highest of those above zero, highest first. Equal ones are in the order of their keys.
 	Counters []Counter
-	// AsOf says how far they trail: they include every change that was visible before then.
+	// AsOf says how far they trail: they are from one moment of each shard, and include every change that was visible before then.
 	AsOf time.Time
 }
 

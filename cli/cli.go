@@ -58,7 +58,7 @@ type commands struct {
 	Resync      resyncCmd      `cmd:"" help:"Fetch a repo again, or all of a host's."`
 	Track       trackCmd       `cmd:"" help:"Start mirroring repos."`
 	Untrack     untrackCmd     `cmd:"" help:"Delete repos from the mirror, and stop following them."`
-	Erase       eraseCmd       `cmd:"" help:"Remove people from the mirror, its consumers and its disks, and wait until that is done."`
+	Erase       eraseCmd       `cmd:"" help:"Remove people from the mirror, tell its consumers, and wait until its disks are wiped."`
 	Unerase     uneraseCmd     `cmd:"" help:"Let erased accounts be tracked again."`
 	Hide        hideCmd        `cmd:"" help:"Hide an account, or all of a host's."`
 	Unhide      unhideCmd      `cmd:"" help:"Take that back."`

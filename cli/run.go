@@ -21,8 +21,8 @@ type runCmd struct {
 	Data          string   `group:"Node" type:"path" placeholder:"DIR" help:"Directory for this node's data. Required."`
 	Listen        string   `group:"Node" default:"${listen}" placeholder:"ADDR" help:"HTTP address (default ${default}). Beyond loopback it needs a password."`
 	Password      string   `group:"Node" placeholder:"TEXT" help:"Password of the HTTP user admin. Other users can see a flag, so prefer the variable."`
-	ReadPassword  string   `group:"Node" placeholder:"TEXT" help:"Password that allows status, metrics, reads and /subscribe, but no change, backup or feed. Prefer the variable."`
-	Public        []string `group:"Node" placeholder:"PATH" help:"Serve the protocol's reads, /subscribe or an app's reads under these paths to anyone, with CORS, like /xrpc/."`
+	ReadPassword  string   `group:"Node" placeholder:"TEXT" help:"Password that allows status, metrics, reads and Jetstream's streams, but no change, backup or feed. Prefer the variable."`
+	Public        []string `group:"Node" placeholder:"PATH" help:"Serve the protocol's reads, Jetstream's streams or an app's reads under these paths to anyone, with CORS, like /xrpc/."`
 	Backlinks     bool     `group:"Node" help:"Index the links in all records, and serve them as Constellation does. Give it to every node."`
 	Cache         byteSize `group:"Node" placeholder:"SIZE" help:"Memory for the block cache, like 4GiB."`
 	IdentityCache byteSize `group:"Node" placeholder:"SIZE" help:"Most memory for identities, at 84 bytes each (default a ninth of memory, up to 4GiB)."`
@@ -60,7 +60,7 @@ type runCmd struct {
 
 	BackupTo    string        `group:"Backups" placeholder:"URL" help:"Keep backups and exclusions in this folder, like s3://bucket/mirror."`
 	BackupEvery time.Duration `group:"Backups" placeholder:"TIME" help:"Time from one backup to the next (default 24h)."`
-	BackupKeep  time.Duration `group:"Backups" placeholder:"TIME" help:"Age at which a backup is deleted (default 336h, which is 14 days)."`
+	BackupKeep  time.Duration `group:"Backups" placeholder:"TIME" help:"Age at which a backup is deleted, unless a later one builds on it (default 336h, which is 14 days)."`
 
 	PeerListen string        `group:"Cluster" placeholder:"ADDR" help:"Address for other nodes. Without it the node runs alone."`
 	Advertise  string        `group:"Cluster" placeholder:"ADDR" help:"Address at which other nodes reach this one, if not --peer-listen."`

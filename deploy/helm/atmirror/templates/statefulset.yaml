@@ -79,7 +79,7 @@ spec:
             periodSeconds: 2
             timeoutSeconds: 2
           lifecycle:
-            # A restarted pod is ready before it has caught up, so it is the next one that waits. The image has no curl.
+            # A restarted pod can be ready before the cluster can spare another, so it is the next one that waits. The image has no curl.
             preStop:
               exec:
                 command:
