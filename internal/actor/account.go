@@ -19,6 +19,9 @@ const (
 
 // Account takes an #account event.
 func (r *Repo) Account(w World, c Claim) {
+	if c.Active && r.Rev != 0 && !r.Removed() && c.Date <= w.Wall().Add(maxLag) {
+		r.ActivatedOn = max(r.ActivatedOn, c.Date)
+	}
 	switch {
 	case r.Removed():
 		r.noteEvent(w, c) // It may be tracked again.
@@ -27,6 +30,11 @@ func (r *Repo) Account(w World, c Claim) {
 		if r.Rev == 0 {
 			r.discover(w)
 		}
+	case !c.Active && c.Date != 0 && c.Date < r.ActivatedOn && r.Said == "":
+		// A late relay's copy of an event that has been undone. The date may be wrong, and a takedown may be the relay's own.
+		r.noteEvent(w, c)
+		r.askHost()
+		r.Epoch++
 	case r.ID != 0 || c.TakenDown():
 		r.noteEvent(w, c)
 		r.Disputes, r.Refusals, r.Witnesses = 0, 0, 0
@@ -145,6 +153,7 @@ func (s *State) Hearsay(other Claim) Claim {
 
 // Decided ends a check, or a fetch that was refused, with the word that decides.
 func (r *Repo) Decided(w World, c Claim, by Party) {
+	tries, wasContradicted := r.CheckFailures, r.Problem == contradictedByRelay
 	r.endCheck(w)
 	r.Hosted = r.Hosted || (by == ByHost || by == ByExport) && c.status() != Deleted
 	if strings.HasPrefix(r.Problem, aboutStatus) || strings.HasPrefix(r.Problem, aboutHiding) {
@@ -152,11 +161,7 @@ func (r *Repo) Decided(w World, c Claim, by Party) {
 	}
 	switch {
 	case by == ByRelay:
-		r.noteRelay(c)
-		if r.say(w, by, c.status()); c.Doubted {
-			r.askAfterLag(w)
-		}
-		r.explain(heldByRelay)
+		r.relayObjects(w, c, tries, wasContradicted)
 	case !c.Active:
 		r.denied(w, c, by)
 	case r.Takedowns.stand():
@@ -285,4 +290,6 @@ const (
 	refusedExport = aboutHiding + "its host calls it active, but refuses to export it"
 	hostIsBanned  = aboutHiding + "a relay bans its host"
 	heldByRelay   = aboutHiding + "a relay has taken it down"
+
+	contradictedByRelay = heldByRelay + ", and still says so after lifting that"
 )

@@ -49,3 +49,14 @@ func TestAReturnIsReplayedBeforeAWaitingCommit(t *testing.T) {
 	s.Replayed(1, "")
 	require.Equal(t, ReviewInbox, s.Next(s.w))
 }
+
+func TestAnAccountWhoseDIDNamesNoHostIsPurgedAfterTwoWeeks(t *testing.T) {
+	s := newSmall[spoken](Operation{Identity: Identity{Key: "a", Host: hostOne}, Made: 1}, false).after(moveTo(""))
+	for hours := 1; hours <= 15*24; hours++ {
+		if s = s.after(func(s *accountWorld) { s.pass(time.Hour) }); s.LookupDue() {
+			s = s.after((*accountWorld).lookUpHeld)
+		}
+		require.True(t, s.Loaded() || hours >= 14*24)
+	}
+	require.False(t, s.Loaded())
+}

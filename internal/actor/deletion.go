@@ -13,9 +13,14 @@ func (r *Repo) toldOfDeletion(w World) {
 // deletionIsWitnessed reports whether two parties agree that a loaded account is gone. A DID that names no host is one.
 func (s *State) deletionIsWitnessed() bool {
 	if s.Host == "" {
-		return s.Loaded() && s.Said != "" && s.Witnesses&byStream != 0
+		return s.Loaded() && s.Said != "" && (s.Witnesses&byStream != 0 || s.isAbandoned())
 	}
 	return s.Loaded() && s.Said == Deleted && !s.Check && s.hasWitness()
+}
+
+// isAbandoned reports whether a DID that names no host has been left so for longer than a move takes.
+func (s *State) isAbandoned() bool {
+	return s.ChangedAt != 0 && s.ResolvedAt >= s.ChangedAt.Add(arrivalLasts)
 }
 
 // DeletedBy returns the host, if it has had the account and has announced its deletion. An account that

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -241,6 +242,25 @@ func accountMoves() []move[spoken] {
 		{"host fails", func(s *accountWorld) { s.CheckFailed(s.w, errDown) }},
 		{"six minutes", func(s *accountWorld) { s.pass(6 * time.Minute) }},
 		{"a day", func(s *accountWorld) { s.pass(24 * time.Hour) }},
+		{"two weeks and a lookup", func(s *accountWorld) {
+			s.pass(arrivalLasts)
+			s.lookUpHeld()
+			s.noted.announced = s.noted.announced || s.Host == "" // That is as good as a relay's word.
+		}},
+		{"a dated activation", func(s *accountWorld) {
+			s.Account(s.w, Claim{Active: true, Relay: relayA, Date: s.w.Now})
+			s.noted.takedowns[0] = false
+		}},
+		{"an old deactivation", func(s *accountWorld) { s.Account(s.w, Claim{Status: Deactivated, Relay: relayB, Date: 1}) }},
+		{"an old takedown", func(s *accountWorld) {
+			s.Account(s.w, Claim{Status: Takendown, Relay: relayB, Date: 1})
+			s.noted.takedowns[1] = true
+		}},
+		{"a relay carries a commit", func(s *accountWorld) { s.noteCarried(s.w, relayA, atp.RevAt(s.w.Now.Std(), 0)) }},
+		{"a relay lists it as deleted", func(s *accountWorld) {
+			s.Relayed(s.w, Claim{Status: Deleted, Relay: relayA})
+			s.noted.announced = true
+		}},
 	}...)
 	for _, status := range []string{"", Deactivated, Takendown, Deleted} {
 		moves = append(moves, move[spoken]{"host " + status, func(s *accountWorld) { hostAnswers(s, Claim{Active: status == "", Status: status, Rev: 1}) }})
@@ -266,7 +286,7 @@ func accountFlaw(s accountWorld) string {
 		return "it is shown over an objection"
 	case !s.Loaded() && (!n.announced || !n.noHost) && (!denied || !n.announced && !n.unlisted && s.w.Now < n.deniedAt.Add(24*time.Hour)):
 		return "one party's word has purged it"
-	case !s.Loaded() && n.neverHosted && !n.announced:
+	case !s.Loaded() && n.neverHosted && !n.announced && s.w.Now < n.deniedAt.Add(14*24*time.Hour):
 		return "a host that never had it has purged it"
 	case !settlesAs(s, "").Served():
 		return "a living account is not shown within ten minutes"

@@ -3,6 +3,8 @@ package actor
 import (
 	"cmp"
 	"strings"
+
+	"github.com/larkfeed/atmirror/internal/atp"
 )
 
 // A relay's takedowns and bans hide an account whatever its host says. They never purge.
@@ -15,8 +17,9 @@ type Takedowns string
 type takedown byte
 
 const (
-	told   takedown = 't' // it may be the relay's own, or its copy of the host's. Nothing shows which
-	lifted takedown = 'l' // by an event or a row, which may be an old one. The relay is still asked, but its silence keeps nothing hidden
+	told    takedown = 't' // it may be the relay's own, or its copy of the host's. Nothing shows which
+	carried takedown = 'c' // it stands, but the relay has since carried a new commit of the account. From version 6
+	lifted  takedown = 'l' // by an event or a row, which may be an old one. The relay is still asked, but its silence keeps nothing hidden
 
 	// Rows up to version 5 also have these, which count as told.
 	own, echoed takedown = 'o', 'e'
@@ -34,7 +37,7 @@ func (t Takedowns) edit(fn func(relay string, was takedown) takedown) (edited Ta
 
 func (t takedown) by(relay string) Takedowns { return Takedowns(string(t) + relay + " ") }
 
-func (t takedown) stands() bool { return t == told || t == own || t == echoed }
+func (t takedown) stands() bool { return t == told || t == carried || t == own || t == echoed }
 
 func (t Takedowns) of(relay string) takedown {
 	for entry := range strings.FieldsSeq(string(t)) {
@@ -66,7 +69,7 @@ func (t Takedowns) stand() bool {
 
 func (r *Repo) noteRelay(c Claim) {
 	switch {
-	case c.TakenDown() && !r.HeldBy(c.Relay):
+	case c.TakenDown() && (!r.HeldBy(c.Relay) || r.CarriedBy(c.Relay)):
 		r.Takedowns = r.Takedowns.set(c.Relay, told)
 	case c.Active && r.HeldBy(c.Relay):
 		r.Takedowns = r.Takedowns.set(c.Relay, lifted)
@@ -77,6 +80,32 @@ func (r *Repo) noteRelay(c Claim) {
 func (r *Repo) noteEvent(w World, c Claim) {
 	if r.noteRelay(c); c.TakenDown() {
 		r.TakenDownAt = w.Now
+	} else if !r.Takedowns.stand() {
+		r.TakenDownAt = 0
+	}
+}
+
+// noteCarried takes a commit that a relay has brought. One from after its takedown suggests that the lifting was lost.
+func (r *Repo) noteCarried(w World, relay string, rev atp.Rev) {
+	if r.TakenDownAt != 0 && r.HeldBy(relay) && min(At(rev.Time())+w.Ahead, w.Now) > r.TakenDownAt.Add(MaxFuture) {
+		r.Takedowns = r.Takedowns.set(relay, carried)
+	}
+}
+
+// CarriedBy reports whether that is so. It ends the takedown of a relay that has no way to answer.
+func (s *State) CarriedBy(relay string) bool { return s.Takedowns.of(relay) == carried }
+
+// relayObjects takes a relay's answer that it has taken the account down. If it has just lifted
+// that, the answer may be the older word, so it is asked again until its lag is over.
+func (r *Repo) relayObjects(w World, c Claim, tries uint8, wasContradicted bool) {
+	contradicted := (wasContradicted || r.Takedowns.of(c.Relay) == lifted) && tries < triesToGiveUp
+	r.noteRelay(c)
+	r.say(w, ByRelay, c.status())
+	if r.explain(heldByRelay); c.Doubted {
+		r.askAfterLag(w)
+	} else if contradicted {
+		r.Check, r.CheckAt, r.CheckFailures = true, w.Now.Add(backoff(tries, RetryCap)), tries+1
+		r.explain(contradictedByRelay)
 	}
 }
 
@@ -115,6 +144,9 @@ func (r *Repo) Relayed(w World, c Claim) {
 	case c.Active && !c.Redirected && r.HeldBy(c.Relay):
 		r.noteRelay(c)
 		r.suspect(w, ByRelay, c)
+	case c.status() == Deleted && !c.Redirected && r.Loaded() && r.Host != "" && r.Witnesses&byStream == 0:
+		r.toldOfDeletion(w) // The event was lost, or the relay is behind. So this hides nothing.
+		r.checkSparingly(w)
 	case !c.TakenDown(), r.HeldBy(c.Relay):
 	case r.Said == "" && (r.Rev != 0 || r.Fetching || r.Inbox > 0), r.Check:
 		r.noteRelay(c)

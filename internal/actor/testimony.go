@@ -16,6 +16,7 @@ type Claim struct {
 	Rev    atp.Rev // 0 if not given
 	Head   atp.ShortCID
 
+	Date       Time   // an event's own, if it has one
 	Relay      string // whose word it is, if a relay's
 	Redirected bool   // the server that was asked left it to another
 	Unlisted   bool   // the host's listing was read for the purpose, and lacks the account
@@ -87,6 +88,8 @@ type Testimony struct {
 	Hosted bool
 	// TakenDownAt is when an event last told of one of Takedowns.
 	TakenDownAt Time
+	// ActivatedOn is the latest date of an event that called the account active at its present host.
+	ActivatedOn Time
 
 	Omissions uint8 // whole listings running that have left the account out, since its host last confirmed it
 
@@ -97,7 +100,7 @@ type Testimony struct {
 }
 
 // FitVersion5 drops what a row of that version cannot have.
-func (s *State) FitVersion5() { s.Hosted, s.TakenDownAt = false, 0 }
+func (s *State) FitVersion5() { s.Hosted, s.TakenDownAt, s.ActivatedOn = false, 0, 0 }
 
 // None of these can be a status, which is valid text.
 const (
@@ -153,7 +156,7 @@ func (s *State) askHost() {
 // first says that the repo has had no host.
 func (r *Repo) moved(w World, first bool) {
 	r.Epoch++
-	r.Disputes, r.Refusals, r.Omissions, r.Hosted = 0, 0, 0, false
+	r.Disputes, r.Refusals, r.Omissions, r.Hosted, r.ActivatedOn = 0, 0, 0, false, 0
 	if r.Said == Deleted && r.Status != Deleted {
 		r.Said, r.DeniedAt = Deactivated, 0
 	}

@@ -6,7 +6,7 @@ import "github.com/larkfeed/atmirror/internal/verify"
 
 // Carried precedes a commit from a relay's stream. One that carries an account's creation will go on to tell of its takedown.
 func (r *Repo) Carried(w World, relay string, ev *verify.Event) {
-	if isFirst(ev) {
+	if r.noteCarried(w, relay, ev.Rev); isFirst(ev) {
 		r.Cleared(w, relay)
 	}
 }

@@ -31,6 +31,8 @@ func Steady(t time.Time) time.Time { return origin.Add(t.Sub(origin)) }
 type Wall struct {
 	// Machine stands in for the machine's clock, if set.
 	Machine func() time.Time
+	// Canvassing is set until every server has been asked. Meanwhile one alone cannot show the machine's clock to be wrong.
+	Canvassing atomic.Bool
 
 	mu        sync.Mutex
 	witnesses map[string]witness
@@ -45,7 +47,7 @@ func (w witness) dateAt(now time.Time) time.Time { return w.date.Add(now.Sub(w.a
 // span is the witnesses whose clocks are the furthest behind and ahead.
 type span struct {
 	earliest, latest witness
-	heard            time.Time
+	heard, seconded  time.Time // when the last server spoke, and the last but one
 }
 
 // Observe takes the headers of a reply that has just come from a trusted server.
@@ -65,8 +67,11 @@ func (c *Wall) Observe(server string, h http.Header) {
 	}
 	c.witnesses[server] = newest
 	maps.DeleteFunc(c.witnesses, func(_ string, w witness) bool { return now.Sub(w.at) > forgetAfter })
-	s := span{newest, newest, now}
-	for _, w := range c.witnesses {
+	s := span{earliest: newest, latest: newest, heard: now}
+	for name, w := range c.witnesses {
+		if name != server && w.at.After(s.seconded) {
+			s.seconded = w.at
+		}
 		if date := w.dateAt(now); date.Before(s.earliest.dateAt(now)) {
 			s.earliest = w
 		} else if date.After(s.latest.dateAt(now)) {
@@ -76,9 +81,28 @@ func (c *Wall) Observe(server string, h http.Header) {
 	c.span.Store(&s)
 }
 
+// believed returns the witnesses' word, or nil if there is none or it awaits a second.
+func (c *Wall) believed() *span {
+	s := c.span.Load()
+	if s != nil && s.seconded.IsZero() && c.Canvassing.Load() {
+		if now := time.Now(); c.machineAt(now).Sub(s.latest.dateAt(now)).Abs() > Tolerance {
+			return nil
+		}
+	}
+	return s
+}
+
+// Seconded returns since when two servers have given the date, or zero.
+func (c *Wall) Seconded() time.Time {
+	if s := c.span.Load(); s != nil {
+		return s.seconded
+	}
+	return time.Time{}
+}
+
 // Heard returns when a server last gave the date, or zero.
 func (c *Wall) Heard() time.Time {
-	if s := c.span.Load(); s != nil {
+	if s := c.believed(); s != nil {
 		return s.heard
 	}
 	return time.Time{}
@@ -116,11 +140,16 @@ func (c *Wall) Witnessed() time.Time {
 
 func (c *Wall) read() (machine time.Time, skew time.Duration) {
 	now := time.Now()
-	if machine = now.Round(0); c.Machine != nil {
-		machine = c.Machine().Round(0)
-	}
-	if s := c.span.Load(); s != nil {
+	machine = c.machineAt(now)
+	if s := c.believed(); s != nil {
 		skew = min(machine.Sub(s.earliest.dateAt(now)), 0) + max(machine.Sub(s.latest.dateAt(now)), 0)
 	}
 	return machine, skew
+}
+
+func (c *Wall) machineAt(now time.Time) time.Time {
+	if c.Machine != nil {
+		now = c.Machine()
+	}
+	return now.Round(0)
 }

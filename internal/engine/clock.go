@@ -10,7 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// watchClock has a trusted server give the date, if no reply to this node has done so
+// watchClock has the trusted servers give the date, unless two have done so to this node
 // lately, and logs when the machine's clock goes wrong.
 func (n *Node) watchClock() {
 	const tick, whileWrong, whileRight = 2 * time.Second, time.Minute, time.Hour
@@ -24,23 +24,28 @@ func (n *Node) watchClock() {
 			n.cfg.Logger.Warn("this machine's clock differs from the relay's and the directory's", "ahead_by", skew.Round(time.Second))
 		}
 		wasWrong = wrong
-		if age := time.Since(wall.Heard()); (age > whileRight || wrong && age > whileWrong) && time.Since(asked) > whileWrong {
+		every := whileRight
+		if wrong || time.Since(wall.Heard()) > whileRight {
+			every = whileWrong
+		}
+		if time.Since(wall.Seconded()) > every && time.Since(asked) > every {
 			asked = time.Now()
 			n.askDate()
 		}
+		wall.Canvassing.Store(false)
 		n.env.AskingDate.Store(false)
 	}
 }
 
-// askDate asks the directory, and then each relay until one has given the date. Commits may be waiting for it.
+// askDate asks the directory and each relay, and waits a moment for two to give the date. Commits may be waiting for it.
 // It wants only a reply's headers, which the hosts service passes on. Any status will do.
 func (n *Node) askDate() {
-	const headStart, patience = 2 * time.Second, 30 * time.Second
+	const moment, patience = 2 * time.Second, 30 * time.Second
 	servers := []string{strings.TrimSuffix(n.cfg.PLC, "/")}
 	for _, src := range n.env.Sources {
 		servers = append(servers, src.Origin)
 	}
-	before := n.env.Wall.Heard()
+	began := time.Now()
 	for _, server := range servers {
 		n.wg.Go(func() {
 			ctx, cancel := context.WithTimeout(n.ctx, patience)
@@ -49,10 +54,7 @@ func (n *Node) askDate() {
 				resp.Body.Close()
 			}
 		})
-		for began := time.Now(); time.Since(began) < headStart; {
-			if !syncx.Sleep(n.ctx, headStart/20) || !n.env.Wall.Heard().Equal(before) {
-				return
-			}
-		}
+	}
+	for time.Since(began) < moment && n.env.Wall.Seconded().Before(began) && syncx.Sleep(n.ctx, moment/20) {
 	}
 }

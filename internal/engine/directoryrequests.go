@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -32,36 +33,48 @@ func (n *Node) dialDirectory(ctx context.Context, url string) (*websocket.Conn, 
 }
 
 // exportGetter makes the requests of the export's one reader. After a gap every shard's commits wait for
-// those, so they go on, at the pace of a poll, while the shard that keeps the directory's budget has no leader.
+// those, so they go on, at the pace of a poll, while neither a leader nor a deputy keeps the directory's budget.
 func (n *Node) exportGetter() identity.Get {
+	const deputyWithin = 5 * time.Second
 	var ownerless syncx.LongMutex
-	var pausedUntil time.Time
+	var pausedUntil, ownerlessSince atomic.Pointer[time.Time]
+	pausedUntil.Store(new(time.Time))
 	return func(ctx context.Context, url string, _ bool) (*http.Response, error) {
-		if owner := n.hosts.OwnerOf(url); !n.isAbsent(owner) {
-			asking, answered := n.whileLed(ctx, owner)
-			resp, err := n.hosts.Get(asking, url, hosts.Backfill)
-			if answered(); err == nil || asking.Err() == nil {
-				return resp, err
+		for owner := n.hosts.OwnerOf(url); ctx.Err() == nil; syncx.Sleep(ctx, deputyWithin/50) {
+			if !n.isAbsent(owner) || n.hosts.HasDeputy(owner) {
+				ownerlessSince.Store(nil)
+				asking, answered := n.whileLed(ctx, owner)
+				resp, err := n.hosts.Get(asking, url, hosts.Backfill)
+				if pause := hosts.PauseAskedBy(resp); pause > 0 {
+					pausedUntil.Store(new(time.Now().Add(pause)))
+				}
+				if answered(); err == nil || asking.Err() == nil {
+					return resp, err
+				}
+			} else if since := ownerlessSince.Load(); since == nil {
+				ownerlessSince.Store(new(time.Now()))
+			} else if time.Since(*since) >= deputyWithin {
+				break
 			}
 		}
 		ownerless.Lock()
 		defer ownerless.Unlock()
-		if !syncx.Sleep(ctx, time.Until(pausedUntil)) {
+		if !syncx.Sleep(ctx, time.Until(*pausedUntil.Load())) {
 			return nil, ctx.Err()
 		}
 		resp, pause, err := n.hosts.GetOwnerless(ctx, url)
-		pausedUntil = time.Now().Add(pause)
+		pausedUntil.Store(new(time.Now().Add(pause)))
 		return resp, err
 	}
 }
 
-// whileLed returns a context that ends with ctx, or if a shard is found to have no leader before stop is called.
+// whileLed returns a context that ends with ctx, or if a shard is found to have neither leader nor deputy before stop is called.
 func (n *Node) whileLed(ctx context.Context, s int) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	watching, stop := context.WithCancel(ctx)
 	n.wg.Go(func() {
 		for syncx.Sleep(watching, followerPoll*5) {
-			if skipped, _ := deal(watching, n, n.calls.present, map[int]none{s: {}}); len(skipped) > 0 {
+			if skipped, _ := deal(watching, n, n.calls.present, map[int]none{s: {}}); len(skipped) > 0 && !n.hosts.HasDeputy(s) {
 				cancel()
 			}
 		}

@@ -290,9 +290,10 @@ func (n *Node) wire() {
 			areHosts = append(areHosts, src.Origin)
 		}
 	}
+	env.Wall.Canvassing.Store(true) // until watchClock has asked
 	n.hosts = hosts.New(hosts.Config{
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
-		Relayed: listings{n}.relayed, AreHosts: areHosts,
+		Relayed: listings{n}.relayed, AreHosts: areHosts, AsDeputy: n.readStreamsAsDeputy,
 		OnTrustedReply: env.Wall.Observe, Chosen: cfg.Chosen,
 		Signal: cfg.Signal, Signalled: func(ctx context.Context, dids []string) error { return n.order(ctx, shard.Introduce, dids) },
 		Logins:     map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},

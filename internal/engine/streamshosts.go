@@ -63,6 +63,17 @@ func (n *Node) openHostStreams() {
 	n.wg.Go(func() { n.hostStreams.Run(n.ctx) })
 }
 
+// readStreamsAsDeputy stands in for a shard's leader until ctx ends.
+func (n *Node) readStreamsAsDeputy(ctx context.Context, shard int) {
+	select {
+	case <-ctx.Done():
+	case <-n.wired:
+		if !n.cfg.RelaysOnly {
+			n.hostStreams.Deputize(ctx, shard)
+		}
+	}
+}
+
 // relaysAreDown reports whether none works. A source that is only a host makes up for no relay.
 func (n *Node) relaysAreDown() bool {
 	hasRelay := slices.ContainsFunc(n.env.Sources, func(s shard.Source) bool { return !s.IsHost })

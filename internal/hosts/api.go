@@ -57,6 +57,8 @@ type Config struct {
 	Relayed func(ctx context.Context, relay string, rows []Listed, covers bool, gaps uint64) error
 	// LocalRows visits what Shard.Save has stored in this node's replica of a shard, if it has one.
 	LocalRows func(shard int, fn func(key string, value []byte)) error
+	// AsDeputy, if set, runs for as long as this node lists the hosts of a shard that has no leader.
+	AsDeputy func(ctx context.Context, shard int)
 	// Limits are those that the operator has set. They must pass CheckLimits.
 	Limits []string
 	// Contact is the operator's, for the User-Agent.

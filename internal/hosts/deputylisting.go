@@ -1,6 +1,7 @@
 package hosts
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,13 @@ type seat struct {
 }
 
 func (s *Service) seatOf(shard int) *seat { return syncx.LoadOrNew[seat](&s.seats, shard) }
+
+// ownerOrDeputy returns what this node knows of a shard's hosts, if it lists them.
+func (s *Service) ownerOrDeputy(shard int) *owner {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return cmp.Or(s.owners[shard], s.seatOf(shard).deputy.Load())
+}
 
 // relieveDeputy ends this node's listings as a shard's deputy, until done is called.
 func (s *Service) relieveDeputy(shard int) (done func()) {
@@ -47,6 +55,9 @@ func (s *Service) listAsDeputy(ctx context.Context, shard int, desk *permit.Desk
 	o.takeOver(listings)
 	seat.deputy.Store(o)
 	defer seat.deputy.Store(nil)
+	if s.cfg.AsDeputy != nil {
+		s.background.Go(func() { s.cfg.AsDeputy(ctx, shard) })
+	}
 	for syncx.Sleep(ctx, deputyInterval) && inOffice() {
 		_ = o.save(ctx) // It only discards what has changed.
 	}

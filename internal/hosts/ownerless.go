@@ -20,9 +20,23 @@ func (s *Service) GetOwnerless(ctx context.Context, target string) (_ *http.Resp
 	req.Header.Set("User-Agent", s.UserAgent())
 	resp, err := s.client.Do(req, true, maxExportBytes)
 	if err == nil && resp.StatusCode == http.StatusTooManyRequests {
-		return resp, max(refused, budget.ParseHeaders(resp.Header, time.Now()).RetryAfter), nil
+		return resp, max(refused, PauseAskedBy(resp)), nil
 	}
-	return resp, usual, err
+	return resp, max(usual, PauseAskedBy(resp)), err
+}
+
+// PauseAskedBy returns the Retry-After of a failure. resp may be nil.
+func PauseAskedBy(resp *http.Response) time.Duration {
+	if resp == nil || resp.StatusCode < http.StatusBadRequest {
+		return 0
+	}
+	return budget.ParseHeaders(resp.Header, time.Now()).RetryAfter
+}
+
+// HasDeputy reports whether some node grants the permits of a shard that has no leader.
+func (s *Service) HasDeputy(shard int) bool {
+	_, deputy := s.claims.Leaderless(shard)
+	return deputy != 0
 }
 
 // OwnerOf returns the shard that keeps the budget of a URL's host.

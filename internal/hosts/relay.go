@@ -23,6 +23,8 @@ const (
 
 	// The list is read again after leastRelayRest, and at most relayRestPerPage more for each of its pages: a day for 40 million accounts.
 	leastRelayRest, relayRestPerPage = 90 * time.Second, 2 * time.Second
+	// Each reading has the relay asked about the accounts that it leaves out, and those questions put the next one off.
+	relayRestPerQuestion, mostRestForQuestions = 100 * time.Millisecond, 24 * time.Hour
 
 	firstRelayRetry = time.Second
 	maxRelayRetry   = 4 * time.Minute
@@ -143,11 +145,23 @@ func (r *relay) readTakedowns(ctx context.Context) {
 // rest returns at a gap, or once a reading is due without one. That is at fixed dates, so that changes of owner do not put it off.
 func (r *relay) rest(ctx context.Context) {
 	period := time.Duration(r.get().Pages) * relayRestPerPage
-	resting, cancel := context.WithTimeout(ctx, time.Until(time.Now().Add(leastRelayRest).Truncate(period).Add(period)))
-	defer cancel()
-	if !r.gap.Wait(resting) && ctx.Err() == nil {
-		r.update(func(s *RelayState) { s.Gaps++ })
+	due, asked := time.Now().Add(leastRelayRest).Truncate(period).Add(period), &r.o.s.views[r.name].asked
+	for wait, before := time.Until(due), asked.Load(); wait > 0; {
+		resting, cancel := context.WithTimeout(ctx, wait)
+		gap := r.gap.Wait(resting)
+		if cancel(); gap || ctx.Err() != nil {
+			return
+		}
+		wait = time.Until(due.Add(min(time.Duration(r.o.s.forAllShards(asked.Load()-before))*relayRestPerQuestion, mostRestForQuestions)))
 	}
+	r.update(func(s *RelayState) { s.Gaps++ })
+}
+
+// forAllShards scales up what this node has done for those that it leads.
+func (s *Service) forAllShards(n int64) int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return n * int64(s.cluster.Shards()) / int64(max(len(s.owners), 1))
 }
 
 func isTakenDown(row Listed) bool {

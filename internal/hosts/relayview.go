@@ -41,6 +41,8 @@ var ErrNoMethod = fmt.Errorf("%w: it lacks the method", ErrNoAnswer)
 
 // relayView is what one node knows of one relay.
 type relayView struct {
+	asked atomic.Int64 // questions about accounts
+
 	since     time.Time
 	state     atomic.Pointer[RelayState]
 	answered  atomic.Int64 // counts the replies to AskRelay
@@ -176,6 +178,7 @@ func (s *Service) AskRelay(ctx context.Context, relay, did string, class Class) 
 			}
 		}
 	}()
+	v.asked.Add(1)
 	status, err := s.askInTurn(asking, v, relay, did, class)
 	if err == nil {
 		v.answered.Add(1)

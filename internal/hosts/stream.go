@@ -2,7 +2,6 @@ package hosts
 
 import (
 	"context"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -29,9 +28,7 @@ const (
 
 // Streamable reports whether a host of this node's may have its own stream read, and how many repos it has.
 func (s *Service) Streamable(host string) (repos int64, ok bool) {
-	s.mu.RLock()
-	o := s.owners[s.cluster.ShardOf(host)]
-	s.mu.RUnlock()
+	o := s.ownerOrDeputy(s.cluster.ShardOf(host))
 	if o == nil || !s.mayList(host) || host == s.cfg.Seed || slices.Contains(s.relays, host) {
 		return 0, false
 	}
@@ -48,10 +45,11 @@ func (s *Service) Streamable(host string) (repos int64, ok bool) {
 
 // StreamableHosts returns this node's hosts that are likely to have commits: those that answer, have accounts, and are vouched for.
 func (s *Service) StreamableHosts() (names []string) {
-	s.mu.RLock()
-	owners := slices.Collect(maps.Values(s.owners))
-	s.mu.RUnlock()
-	for _, o := range owners {
+	for shard := range s.cluster.Shards() {
+		o := s.ownerOrDeputy(shard)
+		if o == nil {
+			continue
+		}
 		for name, h := range o.hosts() {
 			if status := h.Status(); h.Worth() == sweep.Vouched && status.Err == nil && (status.Active > 0 || status.Polled) {
 				names = append(names, name)

@@ -39,8 +39,9 @@ const (
 	weightBytes = 8 << 10
 	// A second allows leastFrames, one for each repo, and usualTimes what the relays used to bring.
 	leastFrames, usualTimes = 500, 10
-	// Of those, leastCostly may be costly, and one for each reposPerCostly.
-	leastCostly, reposPerCostly, costlyBurst = 10, 1000, 200
+	// Of those, leastCostly may be costly, and one for each reposPerCostly. A host can list any
+	// number of repos, so they count for no more than unprovenCostly beyond what the relays used to bring.
+	leastCostly, reposPerCostly, unprovenCostly, costlyBurst = 10, 1000, 50, 200
 	// A quarter of a second's frames may be on their way to the shards, but no more than maxWindow.
 	maxWindow = 4096
 
@@ -62,7 +63,7 @@ func newAllowance(s size) *allowance {
 	window := int64(min(frames/4, maxWindow))
 	return &allowance{
 		frames: rate.NewLimiter(rate.Limit(frames), int(2*frames)),
-		costly: rate.NewLimiter(rate.Limit(leastCostly+s.repos/reposPerCostly), costlyBurst),
+		costly: rate.NewLimiter(rate.Limit(leastCostly+min(float64(s.repos/reposPerCostly), unprovenCostly+s.usual)), costlyBurst),
 		window: semaphore.NewWeighted(window), windowSize: window,
 	}
 }

@@ -186,6 +186,24 @@ func (s *Service) Own(ctx context.Context, id int, shard Shard) {
 	}
 }
 
+// Deputize is Own for a shard that has no leader. It saves no places, and gives way to a lead of this node's.
+func (s *Service) Deputize(ctx context.Context, id int) {
+	o := &owner{Shard: stoppedShard{}, ctx: ctx, since: time.Now()}
+	for ; ctx.Err() == nil; syncx.Sleep(ctx, tick) {
+		s.mu.Lock()
+		if other := s.owners[id]; other == nil || other.ctx.Err() != nil {
+			s.owners[id] = o
+		}
+		s.mu.Unlock()
+	}
+}
+
+type stoppedShard struct{}
+
+func (stoppedShard) SavedStreams() (map[string]Saved, error)             { return map[string]Saved{}, nil }
+func (stoppedShard) SaveStreams(context.Context, map[string]Saved) error { return nil }
+func (stoppedShard) StreamedTo() time.Time                               { return time.Time{} }
+
 func (s *Service) toSave(o *owner) map[string]Saved {
 	s.mu.Lock()
 	defer s.mu.Unlock()

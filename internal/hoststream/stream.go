@@ -206,6 +206,8 @@ func (st *stream) checkFirst(h *verify.Header, resuming bool) error {
 // sweep makes up for a gap. If the order is lost, the host's next regular sweep does.
 func (st *stream) sweep(ctx context.Context) {
 	st.update(func(*state) { st.gapAt = time.Now() })
+	ctx, cancel := context.WithTimeout(ctx, closeBehind) // A deputy has no leader to take the order.
+	defer cancel()
 	st.sweeps.Do(func() { _ = st.Hosts.Sweep(ctx, st.host) })
 }
 

@@ -89,13 +89,28 @@ func (g *gauge) read(now time.Time) time.Duration {
 func (p *Pacer) Observe(lag time.Duration, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.sampleLocked(&p.lag, lag, now)
+	p.lag.add(lag, now)
+	p.judgeLocked(now)
 }
 
 // Arrived takes the age of a commit that has just come in from a source, by its host's clock.
 func (p *Pacer) Arrived(source string, age time.Duration, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.noteDelayLocked(source, age, now)
+	p.ages[source].add(age, now)
+	p.judgeLocked(now)
+}
+
+// Repeated is Arrived for a commit that another source may have brought before. Nobody waits for that, so it holds no work back.
+func (p *Pacer) Repeated(source string, age time.Duration, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.noteDelayLocked(source, age, now)
+	p.judgeLocked(now)
+}
+
+func (p *Pacer) noteDelayLocked(source string, age time.Duration, now time.Time) {
 	if p.ages[source] == nil {
 		p.ages[source] = &gauge{quantile: 0.5, least: ageSamples, memory: ageMemory}
 		p.delays[source] = &gauge{quantile: 0.5, least: ageSamples, memory: ageMemory, lasts: delayLasts}
@@ -103,11 +118,9 @@ func (p *Pacer) Arrived(source string, age time.Duration, now time.Time) {
 	if age < undated {
 		p.delays[source].add(age, now)
 	}
-	p.sampleLocked(p.ages[source], age, now)
 }
 
-func (p *Pacer) sampleLocked(g *gauge, d time.Duration, now time.Time) {
-	g.add(d, now)
+func (p *Pacer) judgeLocked(now time.Time) {
 	if elapsed := now.Sub(p.judgedAt); elapsed >= period {
 		p.judgedAt = now
 		p.lag.judge(now)

@@ -20,8 +20,8 @@ const maxUrgentQueued, maxRoutineQueued = 1 << 20, 300 * lookupRate
 
 const lookupTimeout = 30 * time.Second
 
-// lookups are a shard's queues, one for each urgency.
-type lookups struct{ routine, urgent lookupQueue }
+// lookups are a shard's queues, one for each urgency. A newcomer's is urgent, but its repo was never loaded, and anybody can make those up.
+type lookups struct{ routine, newcomer, urgent lookupQueue }
 
 // lookupQueue is the repos that wait for a lookup, in order of arrival.
 type lookupQueue struct {
@@ -83,7 +83,9 @@ func (r *repo) queueLookup() {
 	l := r.l
 	w, shards := l.world(), max(1, l.env.Shards)
 	q, room, workers, urgent := &l.lookups.routine, maxRoutineQueued, routineLookups, r.LookupIsUrgent()
-	if urgent {
+	if urgent && r.Rev == 0 {
+		q = &l.lookups.newcomer
+	} else if urgent {
 		q, room, workers = &l.lookups.urgent, maxUrgentQueued, urgentLookups
 	}
 	switch placed, start := q.add(r.DID, r.Outdated, room/shards, workers); {
@@ -117,14 +119,19 @@ func isPLC(did string) bool { return strings.HasPrefix(did, "did:plc:") }
 
 // awaitBudget waits for room for a lookup, or until the repo no longer needs one, as when the export has brought its key.
 func (l *Leader) awaitBudget(ctx context.Context, did string, urgent bool, due func(*repo) bool) (needed bool, err error) {
-	check := func() { _, err = l.call(did, func(r *repo) { needed = due(r) }) }
+	var isNew bool
+	check := func() { _, err = l.call(did, func(r *repo) { needed, isNew = due(r), r.Rev == 0 }) }
 	if check(); err != nil || !needed {
 		return false, err
+	}
+	take := l.env.lookups.take
+	if urgent && isNew {
+		take = l.env.lookups.takeForNewcomer
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	taken := make(chan error, 1)
-	go func() { taken <- l.env.lookups.take(ctx, urgent) }()
+	go func() { taken <- take(ctx, urgent) }()
 	for ; err == nil && needed; check() {
 		select {
 		case err := <-taken:

@@ -21,8 +21,9 @@ type lookupBudget struct {
 	led     int
 	limiter rate.Limiter
 
-	routine chan struct{} // lets one routine lookup at a time watch for room
-	unsent  atomic.Int32  // lookups ahead of the export that have had their turn, and wait for the directory's permit
+	routine  chan struct{} // lets one routine lookup at a time watch for room
+	newcomer chan struct{} // lets one newcomer at a time wait among the urgent ones
+	unsent   atomic.Int32  // lookups ahead of the export that have had their turn, and wait for the directory's permit
 }
 
 // share adds to the number of shards that the node leads.
@@ -30,7 +31,7 @@ func (b *lookupBudget) share(more, shards int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.led += more; b.routine == nil {
-		b.routine = make(chan struct{}, 1)
+		b.routine, b.newcomer = make(chan struct{}, 1), make(chan struct{}, 1)
 	}
 	perSecond := float64(lookupRate*max(b.led, 1)) / float64(max(shards, 1))
 	b.limiter.SetLimit(rate.Limit(perSecond))
@@ -51,4 +52,15 @@ func (b *lookupBudget) take(ctx context.Context, urgent bool) error {
 		syncx.Sleep(ctx, time.Duration(float64(time.Second)/float64(b.limiter.Limit())))
 	}
 	return ctx.Err()
+}
+
+// takeForNewcomer is take for a repo that was never loaded. However many wait, they put another repo's lookup off by one turn.
+func (b *lookupBudget) takeForNewcomer(ctx context.Context, urgent bool) error {
+	select {
+	case b.newcomer <- struct{}{}:
+		defer func() { <-b.newcomer }()
+		return b.take(ctx, urgent)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

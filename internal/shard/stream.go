@@ -137,9 +137,7 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 		l.awaitExport(l.ctx)
 		gap := s.awaitOwnGap(f.At)
 		l.awaitDate(ev.Rev)
-		if i == len(batch.Frames)-1 && ev.Kind == verify.KindCommit { // It has waited least for the beat.
-			l.env.Pacer.Arrived(s.source.Origin, clock.Steady(f.At).Sub(ev.Rev.Time()), time.Now())
-		}
+		sampled := i == len(batch.Frames)-1 && ev.Kind == verify.KindCommit // It has waited least for the beat.
 		weight := int64(len(f.Data))
 		if !l.isRunning(ev.DID) {
 			weight = max(weight, roomBytes/reposInHand)
@@ -148,6 +146,9 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 			return err
 		}
 		l.send(ev.DID, message{func(r *repo) {
+			if sampled {
+				r.noteAge(s.source.Origin, ev.Rev, f.At)
+			}
 			r.afterGap(gap, ev)
 			r.take(s.source.Origin, ev, f)
 		}, func(*entry.Ticket) {
@@ -205,6 +206,15 @@ func (s *stream) slow() bool {
 	return !oldest.IsZero() && time.Since(oldest) > time.Second
 }
 
+// noteAge tells the pacer how old a commit was as it arrived.
+func (r *repo) noteAge(source string, rev atp.Rev, arrived time.Time) {
+	note := r.l.env.Pacer.Repeated
+	if len(r.l.streams) == 1 || r.Served() && !r.Behind && r.Inbox == 0 && rev > r.Rev {
+		note = r.l.env.Pacer.Arrived
+	}
+	note(source, clock.Steady(arrived).Sub(rev.Time()), time.Now())
+}
+
 // take handles a live frame.
 func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 	l := r.l
@@ -212,7 +222,7 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 	case verify.KindIdentity:
 		r.announced(w, ev)
 	case verify.KindAccount:
-		if c := (actor.Claim{Active: ev.Active, Status: ev.Status, Relay: relay}); l.jobs.HasSay(relay, &r.State) {
+		if c := (actor.Claim{Active: ev.Active, Status: ev.Status, Relay: relay, Date: actor.Time(ev.Date)}); l.jobs.HasSay(relay, &r.State) {
 			r.Account(w, c)
 		} else if !r.HasLeft(relay) {
 			r.Rumoured(w, c)

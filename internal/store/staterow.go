@@ -47,9 +47,9 @@ func (c *stateRow) fields(s *actor.State) {
 		codec.Link(&c.Codec, &s.Root)
 	}
 	c.commit(s)
-	if !c.Writing || s.Hosted || s.TakenDownAt != 0 { // from version.Sixth
+	if !c.Writing || s.Hosted || s.TakenDownAt != 0 || s.ActivatedOn != 0 { // from version.Sixth
 		c.flags(&s.Hosted)
-		someNumbers(c, &s.TakenDownAt)
+		someNumbers(c, &s.TakenDownAt, &s.ActivatedOn)
 	}
 }
 

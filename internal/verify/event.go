@@ -24,7 +24,7 @@ type Event struct {
 	Active   bool    // #account
 	Status   string  // #account; may be empty, and is "unknown" if it is not a short word
 	Handle   string  // #identity; empty unless valid
-	Date     int64   // #identity: its time in Unix milliseconds, or 0
+	Date     int64   // #identity and #account: its time in Unix milliseconds, or 0
 
 	ops       []byte   // still encoded, so that bad ops cannot hide a signed commit
 	commitCID *atp.CID // #commit
@@ -56,7 +56,7 @@ var fieldsOf = [...]struct{ required, optional field }{
 	KindCommit:   {fieldSeq | fieldDID | fieldRev | fieldBlocks | fieldCommit, fieldOps | fieldSince | fieldPrevData},
 	KindSync:     {fieldSeq | fieldDID | fieldRev | fieldBlocks, 0},
 	KindIdentity: {fieldSeq | fieldDID, fieldHandle | fieldTime},
-	KindAccount:  {fieldSeq | fieldDID | fieldActive, fieldStatus},
+	KindAccount:  {fieldSeq | fieldDID | fieldActive, fieldStatus | fieldTime},
 }
 
 func (k Kind) field(name []byte) (f field) {

@@ -23,33 +23,59 @@ func TestAHostIsListedWhileItsOwnersShardHasNoMajority(t *testing.T) {
 
 func TestDeputyChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
-		const shards = 4
-		d := dice{rand.New(rand.NewPCG(1, 4))}
-		p := Plan{Machines: d.machines(), Scenario: scenario.Scenario{Seed: 1, Cluster: scenario.Cluster{App: "atmirror", Nodes: 5, Shards: shards}}}
-		p.Machines.Replicas = 3
-		r := startTrio(ctx, t, p, sim.Config{Seed: 1, Hosts: []sim.HostGroup{{Count: 16}}, Repos: sim.ReposConfig{Count: 96, MedianRecords: 1, MaxRecords: 2}})
-		r.awaitTruth(ctx, convergence, r.repos(), "the start")
-
-		voters := r.awaitVoters(ctx)
-		shardOf := func(key string) []int { return voters[xxhash.Sum64String(key)%shards] }
-		var killed []int
-		at := slices.IndexFunc(r.repos(), func(repo sim.Repo) bool {
-			others := slices.DeleteFunc(slices.Clone(shardOf(r.world.Hosts()[repo.State().Host].URL)), func(node int) bool { return node == 0 })
-			killed = others[:2] // Node 0 answers the test.
-			return !slices.Contains(shardOf(repo.DID()), killed[0]) || !slices.Contains(shardOf(repo.DID()), killed[1])
-		})
-		require.GreaterOrEqual(t, at, 0)
-		for _, node := range killed {
-			require.NoError(t, r.nodes.nodes[node].Kill())
-		}
-		time.Sleep(10 * time.Second)
-		repo := r.world.Repo(at)
+		r, repo := stopAHostsShard(ctx, t)
 		held := repo.State().Rev
 		r.inject(sim.Fault{Kind: "lose-last"}, repo)
 		time.Sleep(time.Second)
 		require.Greater(t, repo.State().Rev, held)
 		r.awaitTruth(ctx, time.Minute, []sim.Repo{repo}, "a lost commit")
 	})
+}
+
+func TestADeputyReadsItsHostsStreams(t *testing.T) {
+	t.Parallel()
+	out, err := play(t.Context(), os.Args[0], "TestDeputyStreamChild", 0, t.TempDir())
+	require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
+}
+
+func TestDeputyStreamChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		r, repo := stopAHostsShard(ctx, t)
+		require.NoError(t, r.world.Inject(sim.Fault{Kind: "relay-down"}))
+		time.Sleep(30 * time.Second)
+		exports := r.world.Stats().Exports
+		for range 10 {
+			r.inject(sim.Fault{Kind: "commits"}, repo)
+			time.Sleep(time.Second)
+			r.awaitTruth(ctx, 4*time.Second, []sim.Repo{repo}, "a commit")
+		}
+		require.Equal(t, exports, r.world.Stats().Exports)
+	})
+}
+
+// stopAHostsShard returns a repo whose own shard goes on.
+func stopAHostsShard(ctx context.Context, t *testing.T) (*trio, sim.Repo) {
+	const shards = 4
+	d := dice{rand.New(rand.NewPCG(1, 4))}
+	p := Plan{Machines: d.machines(), Scenario: scenario.Scenario{Seed: 1, Cluster: scenario.Cluster{App: "atmirror", Nodes: 5, Shards: shards}}}
+	p.Machines.Replicas = 3
+	r := startTrio(ctx, t, p, sim.Config{Seed: 1, Hosts: []sim.HostGroup{{Count: 16}}, Repos: sim.ReposConfig{Count: 96, MedianRecords: 1, MaxRecords: 2}})
+	r.awaitTruth(ctx, convergence, r.repos(), "the start")
+
+	voters := r.awaitVoters(ctx)
+	shardOf := func(key string) []int { return voters[xxhash.Sum64String(key)%shards] }
+	var killed []int
+	at := slices.IndexFunc(r.repos(), func(repo sim.Repo) bool {
+		others := slices.DeleteFunc(slices.Clone(shardOf(r.world.Hosts()[repo.State().Host].URL)), func(node int) bool { return node == 0 })
+		killed = others[:2] // Node 0 answers the test.
+		return !slices.Contains(shardOf(repo.DID()), killed[0]) || !slices.Contains(shardOf(repo.DID()), killed[1])
+	})
+	require.GreaterOrEqual(t, at, 0)
+	for _, node := range killed {
+		require.NoError(t, r.nodes.nodes[node].Kill())
+	}
+	time.Sleep(10 * time.Second)
+	return r, r.world.Repo(at)
 }
 
 // awaitVoters returns the nodes that vote in each shard, once the cluster is balanced.

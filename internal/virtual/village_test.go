@@ -74,6 +74,8 @@ type server struct {
 	apologizes           bool               // a stream has only an unreadable message, and ends
 	overstates           bool               // a host's getRepoStatus gives a later revision than was signed, and no head
 	listsAll             bool               // a relay lists those that are not active too
+	clockAhead           time.Duration      // by its Date headers
+	undated              bool               // it gives the date only when it is asked for nothing else
 	slowList             time.Duration      // before a listing is answered
 	says                 map[*person]string // a relay's own takedowns, or the status of a copy that was left at a host
 	frames               [][]byte
@@ -125,6 +127,10 @@ func (v *village) serve(answer func(s *server, method string, r *http.Request) (
 		var delay time.Duration
 		v.with(func() {
 			s.asked[method]++
+			w.Header().Set("Date", time.Now().Add(s.clockAhead).UTC().Format(http.TimeFormat))
+			if s.undated && method != "_health" {
+				w.Header()["Date"] = nil
+			}
 			if code = cmp.Or(s.fails[method], s.fails[""]); code == 0 && method != "subscribeRepos" {
 				code, body = answer(s, method, r)
 				delay = pick(method == "listRepos", s.slowList, pick(method == "getRepoStatus", s.slowStatus, 0))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
@@ -20,12 +21,16 @@ func (j *Job) relayTakedown(state *actor.State) (standing actor.Claim, failure e
 			continue
 		}
 		doubted := state.DoubtsLifting(j.shard.World(), relay)
-		switch claim, err := j.askRelay(relay, state, actor.Repair); {
+		ask := j.askRelay
+		if state.Loaded() && !state.HeldBy(relay) {
+			ask = j.askBystander
+		}
+		switch claim, err := ask(relay, state, actor.Repair); {
 		case claim.TakenDown():
 			return claim, nil
 		case err == nil && doubted:
 			standing = actor.Claim{Status: actor.Takendown, Relay: relay, Doubted: true}
-		case err == nil || !state.HeldBy(relay):
+		case err == nil || !state.HeldBy(relay), errors.Is(err, hosts.ErrNoAnswer) && state.CarriedBy(relay):
 		case errors.Is(err, hosts.ErrNoAnswer):
 			standing = actor.Claim{Status: actor.Takendown, Relay: relay}
 		default:
@@ -111,8 +116,20 @@ func (j *Job) vet(state *actor.State) func(*actor.Repo) {
 
 // askRelay also notes what Unheard needs.
 func (j *Job) askRelay(relay string, state *actor.State, class actor.Class) (actor.Claim, error) {
+	return j.askRelayUntil(j.ctx, relay, state, class)
+}
+
+// askBystander does not wait for a slow relay that has no takedown standing. It is asked again later.
+func (j *Job) askBystander(relay string, state *actor.State, class actor.Class) (actor.Claim, error) {
+	const patience = 2 * time.Second
+	ctx, cancel := context.WithTimeout(j.ctx, patience)
+	defer cancel()
+	return j.askRelayUntil(ctx, relay, state, class)
+}
+
+func (j *Job) askRelayUntil(ctx context.Context, relay string, state *actor.State, class actor.Class) (actor.Claim, error) {
 	gaps := j.shard.Hosts.Relay(relay).Gaps
-	claim, err := j.shard.AskRelay(j.ctx, relay, j.did, state, class)
+	claim, err := j.shard.AskRelay(ctx, relay, j.did, state, class)
 	if !Heard(err) {
 		j.unheard = append(j.unheard, relay)
 	} else if j.asked == nil {
