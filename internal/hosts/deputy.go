@@ -149,6 +149,7 @@ func (s *Service) watchLeaders(ctx context.Context) {
 			case open:
 				s.deputyDesks.Delete(shard)
 				serving[shard]()
+				s.background.Go(func() { s.broker.HandOver(ctx, desk.(*permit.Desk)) })
 			case leaderless:
 				serving[shard] = s.deputize(ctx, shard)
 			}

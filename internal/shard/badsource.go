@@ -30,8 +30,15 @@ func (s *stream) hasSoundPeer() bool {
 	now := s.l.clock.now()
 	return slices.ContainsFunc(s.l.streams, func(other *stream) bool {
 		sub := other.sub.Load()
-		return other != s && !other.source.IsHost && other.faults.lostAgainAt.get().Add(faultMemory) <= now && sub != nil && (*sub).Current()
+		return other != s && !other.source.IsHost && other.faults.lostAgainAt.get().Add(faultMemory) <= now && sub != nil && ((*sub).Current() || other.isHeldUp())
 	})
+}
+
+// isHeldUp reports whether the stream has frames that the shard has just kept waiting, as for another's gap. That is no fault of its own.
+func (s *stream) isHeldUp() bool {
+	const lately = 2 * time.Second
+	held := s.l.directory.heldUntil.Load()
+	return held != nil && time.Since(*held) < lately && (!s.oldest().IsZero() || s.l.clock.now() < s.movedAt.get().Add(lately))
 }
 
 func (s *stream) noteLoss() {

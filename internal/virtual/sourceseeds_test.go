@@ -87,7 +87,8 @@ func TestSourcesChild(t *testing.T) {
 			})
 			time.Sleep(time.Second)
 			for _, p := range with.people {
-				behind[p] = pick(without.shows(p) && !with.shows(p), behind[p]+1, 0)
+				// A load must wait for each relay's word on takedowns, and the end of the test judges it.
+				behind[p] = pick(without.shows(p) && !with.shows(p) && with.info(p).Loaded, behind[p]+1, 0)
 				require.LessOrEqual(t, behind[p], slack, "a source %s. After %d s: %v", kind.name, second, with.differs(p))
 			}
 		}

@@ -24,9 +24,10 @@ type bucket struct {
 	ledger ledger
 	pace   pace
 
-	heard  bool // a reply has come to one of this owner's requests
-	paused Time // until
-	shut   *shutdown
+	heard       bool // a reply has come to one of this owner's requests
+	paused      Time // until
+	askedToWait Time // likewise, by Retry-After
+	shut        *shutdown
 
 	shedding shedding
 	quota    quota
@@ -139,6 +140,7 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 		b.ledger.uncounted(1, granted)
 	}
 	if r.RetryAfter > 0 && (r.Outcome == Refused || r.Outcome == Unavailable) {
+		b.askedToWait = max(b.askedToWait, replied+r.RetryAfter)
 		b.paused = max(b.paused, replied+r.RetryAfter)
 	}
 	switch {

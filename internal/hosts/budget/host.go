@@ -368,3 +368,15 @@ func (h *Host) Rate(r Route) float64 {
 	}
 	return rate
 }
+
+// Pause shuts r's bucket until a time.
+func (h *Host) Pause(r Route, until Time) {
+	b := &h.buckets[h.Bucket(r)]
+	b.paused = max(b.paused, until)
+}
+
+// AskedToWait returns until when the host's Retry-After shuts r's bucket.
+func (h *Host) AskedToWait(r Route) Time {
+	b := &h.buckets[h.Bucket(r)]
+	return min(b.paused, b.askedToWait)
+}

@@ -192,7 +192,11 @@ func (d *Desk) hearLocked(now budget.Time, p *peer, w Want) {
 	a.used, a.budget.OthersDown = now, max(d.down-1, 0)*d.Shards
 	for _, r := range w.Reports {
 		r.Node = p.node
-		a.budget.Observe(now, r)
+		if r.Outcome == budget.Unused && r.RetryAfter > 0 { // from HandOver
+			a.budget.Pause(r.Route, now-r.Age+r.RetryAfter)
+		} else {
+			a.budget.Observe(now, r)
+		}
 		if r.Route == budget.Repo && (r.Outcome == budget.Succeeded || r.Outcome == budget.Answered) {
 			a.fetches++
 		}
