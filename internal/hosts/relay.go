@@ -23,8 +23,6 @@ const (
 
 	// The list is read again after leastRelayRest, and at most relayRestPerPage more for each of its pages: a day for 40 million accounts.
 	leastRelayRest, relayRestPerPage = 90 * time.Second, 2 * time.Second
-	// Each reading has the relay asked about the accounts that it leaves out, and those questions put the next one off.
-	relayRestPerQuestion, mostRestForQuestions = 100 * time.Millisecond, 24 * time.Hour
 
 	firstRelayRetry = time.Second
 	maxRelayRetry   = 4 * time.Minute
@@ -152,9 +150,16 @@ func (r *relay) rest(ctx context.Context) {
 		if cancel(); gap || ctx.Err() != nil {
 			return
 		}
-		wait = time.Until(due.Add(min(time.Duration(r.o.s.forAllShards(asked.Load()-before))*relayRestPerQuestion, mostRestForQuestions)))
+		wait = time.Until(due.Add(restFor(r.o.s.forAllShards(asked.Load() - before))))
 	}
 	r.update(func(s *RelayState) { s.Gaps++ })
+}
+
+// restFor puts a reading off, since the last has had the relay asked about the accounts that it left out. A list
+// that leaves out many is read as seldom as a relay without one is asked: every five minutes, and a second more for ten questions.
+func restFor(questions int64) time.Duration {
+	each := time.Duration(questions) * time.Second
+	return min(each, 5*time.Minute-leastRelayRest) + min(each/10, 24*time.Hour)
 }
 
 // forAllShards scales up what this node has done for those that it leads.

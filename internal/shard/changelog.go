@@ -57,8 +57,9 @@ func (l *Leader) DeleteConsumer(ctx context.Context, name string) error {
 // ackedPast is where all consumers' acks stood at some times.
 type ackedPast struct {
 	seen []ackedThen // oldest first
-	// graced is where a backup saw them a whole grace ago, perhaps under another leader.
-	graced atomic.Uint64
+	// graced is where they stood a whole grace ago, perhaps under another leader.
+	graced    atomic.Uint64
+	countedAt time.Time // by countGrace
 }
 
 type ackedThen struct {
@@ -105,6 +106,9 @@ func (l *Leader) tendLog() error {
 		}
 	}
 	if needed {
+		if err := l.countGrace(acked, now); err != nil {
+			return err
+		}
 		acked = min(acked, l.acked.since(now.Add(-limits.Grace), ackedThen{now, acked}))
 	}
 	if err := l.eraseEntries(func() ([]store.Erasure, error) { return l.view.Erasures(max(acked, log.Start), erasuresAtOnce) }); err != nil {

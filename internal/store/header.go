@@ -79,6 +79,9 @@ type Header struct {
 	Unkept  int64 `cbor:"32,keyasint,omitempty"`
 	// Erasures counts the erasures that have left nothing in the shard's rows.
 	Erasures uint32 `cbor:"81,keyasint,omitempty"`
+	// Every consumer has had the change log acked up to GraceTo for GraceFor, over all leads. Both are from version.Sixth.
+	GraceTo  uint64        `cbor:"181,keyasint,omitempty"`
+	GraceFor time.Duration `cbor:"182,keyasint,omitempty"`
 	// Excluded identifies the last list of exclusions that a node was started with, once all shards have taken it.
 	Excluded uint64 `cbor:"82,keyasint,omitempty"`
 	// RestoreListed, in the first shard, is the ID of the last cluster that has taken the list which its restore was given.

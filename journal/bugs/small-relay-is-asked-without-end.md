@@ -6,6 +6,6 @@
 
 **Cause.** The rest between readings went by the list's length alone.
 
-**Fix.** Every ten questions add a second to it, up to a day.
+**Fix.** The questions lengthen it, up to the pace at which a relay without a list is asked.
 
 **Test.** `virtual.TestARelaysWordCountsInItsOrder`.
