@@ -144,9 +144,13 @@ func (r *Repo) Relayed(w World, c Claim) {
 	case c.Active && !c.Redirected && r.HeldBy(c.Relay):
 		r.noteRelay(c)
 		r.suspect(w, ByRelay, c)
-	case c.status() == Deleted && !c.Redirected && r.Loaded() && r.Host != "" && r.Witnesses&byStream == 0:
-		r.toldOfDeletion(w) // The event was lost, or the relay is behind. So this hides nothing.
-		r.checkSparingly(w)
+	case c.status() == Deleted && !c.Redirected && r.Loaded() && r.Witnesses&byStream == 0:
+		if r.Host == "" {
+			r.askForLookup(w, disputeEvery) // That asks the relays.
+		} else {
+			r.toldOfDeletion(w) // The event was lost, or the relay is behind. So this hides nothing.
+			r.checkSparingly(w)
+		}
 	case !c.TakenDown(), r.HeldBy(c.Relay):
 	case r.Said == "" && (r.Rev != 0 || r.Fetching || r.Inbox > 0), r.Check:
 		r.noteRelay(c)

@@ -23,6 +23,7 @@ type erasureRounds struct {
 	after string
 	// backups counts those that wait for erased accounts to leave the log.
 	backups atomic.Int32
+	ages    erasureAges
 }
 
 // finishErasures takes erased accounts out of the logs. Once no consumer is waited for, it counts
@@ -66,6 +67,7 @@ func (l *Leader) finishErasures() error {
 	if err := l.dropAside(done); len(done) == 0 || err != nil {
 		return err
 	}
+	l.erasures.ages.forget(done)
 	var count uint32
 	err = l.log.Commit(l.ctx, func(e *entry.Entry) {
 		changelog.Tick(&e.Header.Changes, time.Now()) // A replica that has reached the log's head then has none of the entries.
@@ -97,7 +99,7 @@ func (l *Leader) dueErasures() (mayWait map[string]bool, logged bool, err error)
 		if err != nil {
 			return nil, false, err
 		}
-		age := time.Since(changelog.TimeOf(s.InLog.Last)).Abs()
+		age := rounds.ages.of(did, s.InLog.Last, l.env.Wall.Witnessed())
 		if fresh := consumed && s.Rev != 0 && age < limits.Grace && rounds.backups.Load() == 0; fresh || busy || !isPurged(&s) {
 			continue
 		}

@@ -106,6 +106,15 @@ func relayWordStories() []story {
 		m.deleteUnlisted(http.StatusInternalServerError)
 	}}, {"only the relay knows of a deletion at a host that has no list, and answers 404", func(m *mirror) {
 		m.deleteUnlisted(http.StatusNotFound)
+	}}, {"an account that has long had no host is deleted unheard", func(m *mirror) {
+		p := m.people[0]
+		m.load()
+		m.with(func() {
+			p.host = &server{sent: make(chan struct{})}
+			m.operate(p)
+		})
+		time.Sleep(35 * time.Minute)
+		m.silently(func() { m.setStatus(p, deleted) })
 	}}, {"a relay keeps calling a living account deleted", func(m *mirror) {
 		m.relays[0].says[m.people[0]] = deleted
 		m.start()
