@@ -39,6 +39,9 @@ func (r *Repo) Vouched(w World) {
 	if !r.Loaded() && r.Problem == hostIsBanned && !r.ignores(w) {
 		r.Check = true // Its host may have no listing. While the ban lasts, that calls the check off.
 	}
+	if r.Status == Deleted && r.Rev != 0 && r.Host != "" {
+		r.checkSparingly(w) // It may be back at such a host.
+	}
 	if r.Known || r.Rev != 0 || !r.Active() || r.ignores(w) {
 		return
 	}

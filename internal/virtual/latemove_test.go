@@ -86,8 +86,8 @@ func (k keeper) expect(notes string, bulky, indexed int) {
 	require.Equal(k.t, []any{notes, bulky, indexed}, []any{string(values[0]), len(bytes.Join(values[1:], nil)) / (8 << 10), len(entries)})
 }
 
-func (k keeper) remove(how func(func())) keeper {
-	how(func() { k.setStatus(k.p, deleted) })
+func (k keeper) remove() keeper {
+	k.with(func() { k.setStatus(k.p, deleted) })
 	k.converge()
 	k.expect("", 0, 0)
 	return k
@@ -109,23 +109,28 @@ func (k keeper) beginsAnew() { k.expect("snapshot ", bulkyKeys, 1) }
 
 func sealStories() []story {
 	return []story{{"the move shows late", func(m *mirror) {
-		m.keep().remove(m.with).bringBack(true).hasItsKeys()
+		m.keep().remove().bringBack(true).hasItsKeys()
 	}}, {"that happens twice", func(m *mirror) {
-		m.keep().remove(m.with).bringBack(true).remove(m.with).bringBack(true).expect("snapshot purge snapshot purge snapshot ", bulkyKeys-1, 1)
+		m.keep().remove().bringBack(true).remove().bringBack(true).expect("snapshot purge snapshot purge snapshot ", bulkyKeys-1, 1)
 	}}, {"its host lacks it for a while", func(m *mirror) {
-		m.keep().remove(m.silently).bringBack(false).hasItsKeys()
+		k := m.keep()
+		m.with(func() { k.p.host.awaits = k.p })
+		m.promised(func() error { return pick(m.info(k.p).Loaded, errors.New("it is not purged"), nil) })
+		m.with(func() { k.p.host.awaits = nil })
+		m.converge()
+		k.hasItsKeys()
 	}}, {"its host announces the deletion, and makes it again", func(m *mirror) {
-		m.keep().remove(m.with).bringBack(false).beginsAnew()
+		m.keep().remove().bringBack(false).beginsAnew()
 	}}, {"it returns after six days", func(m *mirror) {
-		k := m.keep().remove(m.with)
+		k := m.keep().remove()
 		m.pause(6 * 24 * time.Hour)
 		k.bringBack(true).hasItsKeys()
 	}}, {"it returns after eight days", func(m *mirror) {
-		k := m.keep().remove(m.with)
+		k := m.keep().remove()
 		m.pause(8 * 24 * time.Hour)
 		k.bringBack(true).beginsAnew()
 	}}, {"it is erased meanwhile", func(m *mirror) {
-		k := m.keep().remove(m.with)
+		k := m.keep().remove()
 		require.NoError(m.t, m.node.Erase(m.ctx, []string{k.p.DID}))
 		m.promised(func() error {
 			err := m.node.Unerase(m.ctx, []string{k.p.DID})
@@ -134,7 +139,7 @@ func sealStories() []story {
 		m.track(k.p, true)
 		k.bringBack(true).beginsAnew()
 	}}, {"a backup has none of the sealed keys", func(m *mirror) {
-		k := m.keep().remove(m.with)
+		k := m.keep().remove()
 		var file bytes.Buffer
 		require.NoError(m.t, m.node.Backups().Write(m.ctx, &file, nil))
 		m.restore(&file)

@@ -22,10 +22,11 @@ func TestAGreedyProgramAtTheSameAddressCausesFewRefusals(t *testing.T) {
 	l := &limiter{limit: 10, window: time.Second}
 	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: l})
 	var sent, refused int
-	for at := w.now; at < 20*time.Minute; at += 80 * ms {
+	for at := w.now; at < 20*time.Minute; at += 30 * ms {
 		w.run(at - w.now)
 		l.serve(w.now)
 		sent, refused = sent+w.sent, refused+w.refused
 	}
+	t.Log(sent, "sent,", refused, "refused")
 	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, refused, sent/200) })
 }
