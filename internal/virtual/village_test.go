@@ -63,6 +63,7 @@ type server struct {
 	terse                bool               // a host answers with no bytes if it has nothing after since
 	refuses              *person            // a host calls this account active, and gives no export of it
 	awaits               *person            // a host has yet to be given this account
+	unaware              *person            // a relay has not heard this account's status from its host
 	buries               *person            // the directory calls this DID dead, with no operation to show for it
 	misplaces            *person            // the directory gives this DID the second host, likewise
 	exportLag, lookupLag time.Duration      // before the directory shows an operation there
@@ -372,7 +373,7 @@ func (v *village) asHost(s *server, method string, r *http.Request) (int, any) {
 
 func (v *village) asRelay(s *server, method string, r *http.Request) (int, any) {
 	statusOf := func(p *person) (string, bool) {
-		status := cmp.Or(s.says[p], p.status)
+		status := cmp.Or(s.says[p], pick(p == s.unaware, "", p.status))
 		return status, status == "" || s.listsAll && (!s.omitsOwn || s.says[p] == "")
 	}
 	switch p := v.find(r.FormValue("did")); {
