@@ -92,7 +92,7 @@ func (c *exportCmd) Run(ctx context.Context, out io.Writer) (err error) {
 	defer os.RemoveAll(to.dir)
 	defer func() { err = errors.Join(err, to.tidy()) }()
 
-	consumer := cmp.Or(c.Consumer, "export-"+suffix)
+	consumer := cmp.Or(c.Consumer, export.TemporaryPrefix+suffix)
 	m, created, err := c.download(ctx, to, consumer)
 	if err == nil {
 		text, _ := json.MarshalIndent(m, "", "  ") // Strings and numbers always marshal.

@@ -29,6 +29,16 @@ It drops only what no such shard has. If every shard went back, those from a bac
 A closed shard can be asked once all nodes have this program.
 We first asked only shards that were surely current, and before the raise only open ones. An independent, model-run test showed that one restarted survivor then leaves nobody to ask.
 
+### In a restore
+
+Shards from salvages and backups differ in age too, but none is known to be current. Once they are loaded, the restore asks each for its state and for the date of its last write.
+If they disagree, the layout keeps the latest state until every shard has had a leader, and nothing is served before that.
+
+| Option | |
+|---|---|
+| Let the salvage's shards be witnesses | A salvage is dated when it is made, and its disk may have been dead for weeks. A damaged shard has lost its list of apps. |
+| **Go by the date in each shard's header** (kept) | That rests on clocks. So it never drops an app that the program has, and a consumer that it wrongly drops is refused, not misled. |
+
 ## The count of erasures
 
 | Option | |

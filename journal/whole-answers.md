@@ -25,6 +25,6 @@ None of the rejected ones was built, and the cost of the chosen one has not been
 
 ## What it leaves
 
-- A restore forgets the mark `loss`. A salvage, and a backup of stopped nodes, do not ask whether a shard is whole.
+- Below cluster version 6, a salvage names the shards that are not whole, but its restore takes them for whole.
 - `unloaded` counts known repos. A first load that has caught up with an unfinished listing is unmarked.
 - `listRepos` calls a returning account active before the apps have it.

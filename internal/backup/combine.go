@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -17,7 +18,7 @@ type Combination struct {
 func Combine(chains []*Chain) (*Combination, error) {
 	first := chains[0].newest()
 	c := &Combination{info: first.Info, from: make([]*Chain, first.Shards)}
-	c.info.Base, c.info.Loss = nil, Loss{}
+	c.info.Base, c.info.Loss, c.info.Short, c.info.ShardsBegan = nil, Loss{}, nil, nil
 	for _, chain := range chains {
 		f := chain.newest()
 		if f.Cluster != first.Cluster || f.Shards != first.Shards {
@@ -46,7 +47,11 @@ func Combine(chains []*Chain) (*Combination, error) {
 		if err != nil {
 			return nil, fmt.Errorf("shard %d: %w", shard, err)
 		}
-		c.from[shard], c.info.Loss.Exclusions = best, c.info.Loss.Exclusions || grades[best].losesExclusions
+		f := best.newest()
+		c.from[shard], c.info.ShardsBegan = best, append(c.info.ShardsBegan, f.Began)
+		if c.info.Loss.takeShard(shard, &f.Loss); slices.Contains(f.Short, shard) {
+			c.info.Short = append(c.info.Short, shard)
+		}
 	}
 	return c, nil
 }

@@ -50,8 +50,13 @@ type Info struct {
 	Base *Reference `json:"base,omitempty"`
 	// Loss is set only by a salvage.
 	Loss Loss `json:"loss,omitzero"`
+	// Short has the shards that lack repos which they had, with the operator's knowledge.
+	Short []int `json:"short,omitempty"`
+	// ShardsBegan has the start of the backup that each shard is from, if there may be several.
+	ShardsBegan []time.Time `json:"shardsBegan,omitempty"`
 
-	formatNow func() int // while a running cluster is copied, whose version may rise
+	formatNow func() int   // while a running cluster is copied, whose version may rise
+	shortNow  func() []int // likewise
 }
 
 // ErrVersionRaised ends a file whose start names a lower format than its later shards may have.

@@ -21,18 +21,18 @@ type grade struct {
 }
 
 type harm struct {
-	losesExclusions, losesApps, losesLabels, losesLog bool
-	forgotten, holes, damagedRepos                    int
+	losesExclusions, losesApps, losesLabels, losesLog, partial bool
+	forgotten, holes, damagedRepos                             int
 }
 
 func (s survivor) grade() grade {
-	return grade{s.Headless, s.applied, harm{s.LosesExclusions(), s.LosesApps(), s.LosesLabels(), s.LosesLog(), s.Forgotten, len(s.Holes), len(s.Copies)}}
+	return grade{s.Headless, s.applied, harm{s.LosesExclusions() || s.recovered.Closed, s.LosesApps(), s.LosesLabels(), s.LosesLog(), s.recovered.Partial(), s.Forgotten, len(s.Holes), len(s.Copies)}}
 }
 
 var oneIf = map[bool]int{true: 1}
 
 func (h harm) weights() []int {
-	return []int{oneIf[h.losesExclusions], oneIf[h.losesApps], h.forgotten, h.holes, h.damagedRepos, oneIf[h.losesLabels], oneIf[h.losesLog]}
+	return []int{oneIf[h.losesExclusions], oneIf[h.partial], oneIf[h.losesApps], h.forgotten, h.holes, h.damagedRepos, oneIf[h.losesLabels], oneIf[h.losesLog]}
 }
 
 func (g grade) lacksLessThan(other grade) bool {

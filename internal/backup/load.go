@@ -48,7 +48,10 @@ func OpenStored(ctx context.Context, open bucket.Opener, address string) (*Store
 
 func infoOf(m *archive.Manifest) (info Info, err error) {
 	info = Info{Cluster: m.Cluster, Origin: m.Origin, Shards: len(m.Shards), Apps: m.Apps, Began: m.Began, Rewound: m.Rewound}
-	for _, chain := range m.Shards {
+	for shard, chain := range m.Shards {
+		if info.ShardsBegan = append(info.ShardsBegan, chain.Last().Began); chain.Last().Short {
+			info.Short = append(info.Short, shard)
+		}
 		info.DataFormat = max(info.DataFormat, chain.Last().DataFormat) // The version may have been raised midway.
 	}
 	if m.Loss != nil {

@@ -29,6 +29,8 @@ type Loss struct {
 	// Empty are the shards that lack all their repos, and Behind those whose last writes are in a Raft log that could not be applied.
 	Empty  []int `json:"empty,omitempty"`
 	Behind []int `json:"behind,omitempty"`
+	// Partial are the shards that had been recovered, and were not whole yet.
+	Partial []int `json:"partial,omitempty"`
 	// Unlisted are the shards for which Exclusions is set. If there are none, it holds for all.
 	Unlisted []int `json:"unlisted,omitempty"`
 	// Exclusions is set if an order to erase, untrack or hide may be missing.
@@ -55,7 +57,7 @@ func (l *Loss) add(shard int, s survivor) {
 func (l *Loss) addShard(shard int, g grade, behind bool) {
 	for list, applies := range map[*[]int]bool{
 		&l.Apps: g.losesApps, &l.Logs: g.losesLog, &l.Labels: g.losesLabels && !g.empty,
-		&l.Empty: g.empty, &l.Behind: behind && !g.empty, &l.Unlisted: g.losesExclusions || behind,
+		&l.Empty: g.empty, &l.Behind: behind && !g.empty, &l.Unlisted: g.losesExclusions || behind, &l.Partial: g.partial,
 	} {
 		if applies {
 			*list = append(*list, shard)
@@ -72,14 +74,14 @@ func (l *Loss) grade(shard int, applied uint64) grade {
 	in := func(list []int) bool { return slices.Contains(list, shard) }
 	return grade{empty: in(l.Empty), applied: applied, harm: harm{
 		losesExclusions: in(l.Unlisted) || l.Exclusions && l.Unlisted == nil,
-		losesApps:       in(l.Apps), losesLabels: in(l.Labels), losesLog: in(l.Logs), damagedRepos: l.Damaged[shard],
+		losesApps:       in(l.Apps), losesLabels: in(l.Labels), losesLog: in(l.Logs), damagedRepos: l.Damaged[shard], partial: in(l.Partial),
 	}}
 }
 
 // withoutShards keeps only what is said of repos.
 func (l Loss) withoutShards() Loss {
 	l.Apps, l.Logs, l.Empty, l.Behind, l.Unlisted, l.Exclusions = nil, nil, nil, nil, nil, false
-	l.Labels, l.Damaged = nil, nil
+	l.Labels, l.Damaged, l.Partial = nil, nil, nil
 	return l
 }
 
@@ -108,6 +110,7 @@ func (l *Loss) Warnings() (lines []string) {
 	say(len(l.Empty) > 0, "shards %v are empty, since no copy of them was found that could be read. Give `restore --with` a backup or another salvage that has them, "+
 		"or else their repos are fetched from the hosts again; a mirror of chosen repos needs its DIDs tracked again.", l.Empty)
 	say(len(l.Behind) > 0, "shards %v may lack the writes of their last minutes, since their Raft log could not be applied, or their latest copy is damaged.", l.Behind)
+	say(len(l.Partial) > 0, "shards %v were recovered, and have yet to get back what they lost. After a restore they fetch that from the hosts.", l.Partial)
 	say(l.Holes > 0, "the repos in %d ranges of DIDs are left out: %s. After a restore the hosts' listings bring them back; a mirror of chosen repos needs its DIDs tracked again.",
 		l.Holes, strings.Join(ranges, "; "))
 	say(l.Forgotten > 0, "%d of those repos are known by name, and will be fetched again unless they are excluded: %s.", l.Forgotten, strings.Join(l.FirstForgotten, ", "))

@@ -50,6 +50,9 @@ func checkFormat(b Info) error {
 	return nil
 }
 
+// Info describes the backup.
+func (r *Restoring) Info() Info { return r.info }
+
 // LostExclusions reports whether the backup is a salvage that may lack some of the operator's orders.
 func (r *Restoring) LostExclusions() bool { return r.info.Loss.Exclusions }
 
@@ -76,7 +79,7 @@ func (r *Restoring) KeptExclusions(ctx context.Context, schedule Schedule) (all 
 
 // Config is for the cluster that is to hold the backup.
 func (r *Restoring) Config() *cluster.Restore {
-	return &cluster.Restore{Cluster: r.info.Cluster, Origin: r.info.Origin, Shards: r.info.Shards, Version: r.info.DataFormat}
+	return &cluster.Restore{Cluster: r.info.Cluster, Origin: r.info.Origin, Shards: r.info.Shards, Version: r.info.DataFormat, Short: r.info.shortfalls()}
 }
 
 // Register must be called before that cluster starts, if the backup is in an archive.

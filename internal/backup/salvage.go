@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -54,7 +55,9 @@ func salvage(ctx context.Context, w io.Writer, info Info, log *slog.Logger, find
 			return fmt.Errorf("backing up shard %d: %w", shard, err)
 		}
 		found := sources[shard]
-		info.Loss.add(shard, found)
+		if info.Loss.add(shard, found); (found.recovered.Accepted || len(found.Holes) > 0) && !slices.Contains(info.Short, shard) {
+			info.Short = append(info.Short, shard)
+		}
 		common, found.Consumers = common.Or(found.Common), nil // One list of them is enough.
 	}
 	info.Loss.Exclusions = info.Loss.Exclusions || common.HiddenHosts == nil
@@ -68,16 +71,17 @@ func salvage(ctx context.Context, w io.Writer, info Info, log *slog.Logger, find
 // survivor is a replica, with what cannot be read of it.
 type survivor struct {
 	*shardbackup.Survey
-	applied uint64 // may be 0 among equals
-	behind  bool   // see [replica.Stopped]
-	open    func(context.Context, shardbackup.Salvage) (io.ReadCloser, error)
+	applied   uint64 // may be 0 among equals
+	behind    bool   // see [replica.Stopped]
+	recovered cluster.Recovered
+	open      func(context.Context, shardbackup.Salvage) (io.ReadCloser, error)
 }
 
 // soundest returns the one of some replicas that loses least.
 func (s *Source) soundest(ctx context.Context, shard int, nodes []cluster.NodeID) (best survivor, err error) {
 	for _, node := range nodes {
 		found := s.survey.CallEach(ctx, []cluster.NodeID{node}, func(cluster.NodeID) int { return shard })[0]
-		next := survivor{Survey: found.Resp, open: func(ctx context.Context, plan shardbackup.Salvage) (io.ReadCloser, error) {
+		next := survivor{Survey: found.Resp, recovered: s.cluster.Recovered(shard), open: func(ctx context.Context, plan shardbackup.Salvage) (io.ReadCloser, error) {
 			return s.salvage.OpenOn(ctx, node, shard, plan)
 		}}
 		if found.Err != nil {

@@ -101,7 +101,9 @@ func uploadSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (
 		if err != nil || newest.fits(offer{Manifest: m}) && !in.Loss.grade(shard, dump.Applied()).mayBeat(newest.grade(shard)) {
 			return err
 		}
-		m.Shards[shard] = archive.Chain{{Dir: archive.NewSalvageDir(shard, id), Began: in.Began, Applied: dump.Applied(), DataFormat: in.DataFormat}}
+		m.Shards[shard] = archive.Chain{{
+			Dir: archive.NewSalvageDir(shard, id), Began: in.Began, Applied: dump.Applied(), DataFormat: in.DataFormat, Short: slices.Contains(in.Short, shard),
+		}}
 		return writePart(ctx, a, m.Shards[shard], dump, stream)
 	})
 	return offer{m, in.Loss}, err

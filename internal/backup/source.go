@@ -166,7 +166,10 @@ func (s *Source) Write(ctx context.Context, w io.Writer, base *Base) error {
 func (s *Source) describe() Info {
 	c := s.cluster
 	format := func() int { return c.Versions().Oldest }
-	return Info{DataFormat: format(), formatNow: format, Cluster: c.ID(), Origin: c.Origin(), Shards: c.Shards(), Apps: s.apps, Began: time.Now().UTC(), Rewound: c.Rewound()}
+	return Info{
+		DataFormat: format(), formatNow: format, Short: s.shortShards(), shortNow: s.shortShards,
+		Cluster: c.ID(), Origin: c.Origin(), Shards: c.Shards(), Apps: s.apps, Began: time.Now().UTC(), Rewound: c.Rewound(),
+	}
 }
 
 type dumpOpener func(ctx context.Context, shard int) (io.ReadCloser, error)
@@ -184,6 +187,8 @@ func write(ctx context.Context, w io.Writer, info Info, log *slog.Logger, open d
 	}
 	if info.formatNow != nil && info.formatNow() != info.DataFormat {
 		return out.fail(ErrVersionRaised)
+	} else if info.shortNow != nil && slices.ContainsFunc(info.shortNow(), func(shard int) bool { return !slices.Contains(info.Short, shard) }) {
+		return out.fail(errLossAccepted)
 	}
 	return out.finish()
 }

@@ -90,7 +90,7 @@ func (d *disk) survey(ctx context.Context, shard int) (survivor, error) {
 	if err == nil && r.MayBePart {
 		err = shardbackup.SurveyEnd(v, found)
 	}
-	return survivor{Survey: found, applied: r.Applied(), behind: r.Behind, open: dumpOf(r, v, d.view)}, err
+	return survivor{Survey: found, applied: r.Applied(), behind: r.Behind, recovered: d.Recovered[shard], open: dumpOf(r, v, d.view)}, err
 }
 
 // noSurvivor is an empty shard, in place of one of which nothing is left.

@@ -138,13 +138,14 @@ func (s *Source) uploadPart(ctx context.Context, a *archive.Archive, shard int, 
 		return nil, err
 	}
 	defer stream.Close()
+	short := s.cluster.Recovered(shard).Short()
 	now, err := replica.ReadDump(stream, uint16(shard))
 	if err != nil {
 		return nil, err
 	}
 	chain := append(slices.Clip(req.Base), archive.Part{
 		Dir: archive.NewDir(shard, req.Begun.ID), Began: req.Begun.Began, Erased: s.erasureOf(header, header.Erasures),
-		Mark: req.Dump.Mark, Applied: now.Applied(), DataFormat: s.describe().DataFormat,
+		Mark: req.Dump.Mark, Applied: now.Applied(), DataFormat: s.describe().DataFormat, Short: short,
 	})
 	return chain, writePart(ctx, a, chain, now, stream)
 }

@@ -43,11 +43,12 @@ type change struct {
 	Rewound time.Duration `cbor:",omitempty"` // for changeRestored
 	HasList bool          `cbor:",omitempty"` // likewise
 	Origin  string        `cbor:",omitempty"` // likewise
+	Present string        `cbor:",omitempty"` // likewise
 
 	Required int `cbor:",omitempty"` // for changeRequire
 
 	Recovery  *recovery         `cbor:",omitempty"` // for changeRecover
-	Recovered map[int]Recovered `cbor:",omitempty"` // for changeRecovered
+	Recovered map[int]Recovered `cbor:",omitempty"` // for changeRecovered and changeRestored
 }
 
 func (c *Cluster) request(ctx context.Context, ch change) (*layout, error) {
@@ -96,8 +97,9 @@ func (ch change) apply(l *layout) error {
 	switch {
 	case ch.Kind == changeRestored:
 		l.Restoring, l.Rewound, l.AwaitsList, l.Origin = false, ch.Rewound, ch.HasList, ch.Origin
+		l.Present, l.Recovered = ch.Present, ch.Recovered
 	case ch.Kind == changeListTaken:
-		l.AwaitsList = false
+		l.AwaitsList, l.Present = false, ""
 	case ch.Kind == changeRecover:
 		ch.Recovery.apply(l)
 	case ch.Kind == changeRecovered:

@@ -59,6 +59,8 @@ type layout struct {
 	AwaitsList bool `json:"awaitsList,omitempty"`
 	// Origin is set then too. See [Cluster.Origin].
 	Origin string `json:"origin,omitempty"`
+	// Present is set while AwaitsList is, if the backup's shards disagree. See [Restore].
+	Present string `json:"present,omitempty"`
 	// Recovered is by shard, and is copied before any change.
 	Recovered map[int]Recovered `json:"recovered,omitempty"`
 

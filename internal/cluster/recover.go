@@ -25,7 +25,7 @@ import (
 // forkStep is more terms, entries or layouts than a group gets through in years.
 const forkStep = 1 << 32
 
-// Recovered is the last recovery of a shard.
+// Recovered is the last recovery of a shard. A restore keeps only whether the shard is short.
 type Recovered struct {
 	// At is the term and the index at which it went on. Date is when, in microseconds.
 	At    uint64 `json:"at"`
@@ -204,7 +204,7 @@ func (c *Cluster) EndRecovery(ctx context.Context, shards map[int]Recovered) err
 func (l *layout) endRecovery(shards map[int]Recovered) {
 	l.Recovered = maps.Clone(l.Recovered)
 	for shard, ended := range shards {
-		if r := l.Recovered[shard]; r.At == ended.At && r.At != 0 {
+		if r, found := l.Recovered[shard]; found && r.At == ended.At {
 			if !r.Closed && !ended.Partial() {
 				r.Accepted = ended.Accepted && (r.Accepted || r.Partial())
 			}

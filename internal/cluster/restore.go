@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -31,6 +32,10 @@ type Restore struct {
 	Shards  int
 	Version int  // of its data
 	HasList bool // of exclusions, which must be carried out before any node serves
+	// Present is what every shard must come to agree with before that. It may be set until EndRestore, if [Cluster.AllKnowSixth].
+	Present string
+	// Short has the shards that may lack repos which they had.
+	Short map[int]Recovered
 }
 
 // Import loads a shard's dump on one of its nodes, from where the usual means copy it to the
@@ -147,9 +152,22 @@ func (c *Cluster) EndRestore(ctx context.Context, rewound time.Duration) error {
 			return cmp.Or(c.Err(), ctx.Err())
 		}
 	}
-	_, err := c.request(ctx, change{Kind: changeRestored, Rewound: rewound, HasList: c.cfg.Restore.HasList, Origin: c.cfg.Restore.Origin})
+	r := c.cfg.Restore
+	end := change{Kind: changeRestored, Rewound: rewound, HasList: r.HasList || r.Present != "", Origin: r.Origin, Present: r.Present}
+	if r.Version >= version.Sixth {
+		end.Recovered = r.Short
+	}
+	_, err := c.request(ctx, end)
 	return err
 }
+
+// AllKnowSixth reports whether no node that answers runs a program from before [version.Sixth].
+func (c *Cluster) AllKnowSixth(ctx context.Context) bool {
+	return !slices.ContainsFunc(c.survey(ctx, c.view.Load().layout, noBriefing).newestVersions(), func(v int) bool { return v < version.Sixth })
+}
+
+// RestoredPresent returns that of the [Restore], until ListTaken.
+func (c *Cluster) RestoredPresent() string { return c.view.Load().Present }
 
 // AwaitsList reports whether the restore had a list, and this node has not heard of a call of ListTaken.
 func (c *Cluster) AwaitsList() bool { return c.view.Load().AwaitsList }

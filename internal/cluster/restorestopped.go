@@ -14,11 +14,12 @@ import (
 
 // StoppedNode is what the directory of a node that is not running says of its cluster.
 type StoppedNode struct {
-	Cluster  string
-	Origin   string
-	Version  int // that a program needs for its data
-	Rewound  time.Duration
-	Replicas []*replica.Stopped // by shard; nil where it has none
+	Cluster   string
+	Origin    string
+	Version   int // that a program needs for its data
+	Rewound   time.Duration
+	Replicas  []*replica.Stopped // by shard; nil where it has none
+	Recovered map[int]Recovered
 }
 
 // ReadStopped brings db up to the node's log. See [replica.ReadStopped].
@@ -35,7 +36,7 @@ func ReadStopped(fsys vfs.FS, dir string, db *pebble.DB) (*StoppedNode, error) {
 	} else if l.Restoring {
 		return nil, errors.New("it holds a restore that did not finish")
 	}
-	return &StoppedNode{l.Cluster, l.origin(), l.required(), l.Rewound, replica.ReadStopped(fsys, fsys.PathJoin(dir, raftDir), db, l.Shards)}, nil
+	return &StoppedNode{l.Cluster, l.origin(), l.required(), l.Rewound, replica.ReadStopped(fsys, fsys.PathJoin(dir, raftDir), db, l.Shards), l.Recovered}, nil
 }
 
 // storedLayout reads this node's replica of the meta group.

@@ -55,7 +55,7 @@ func (n *Node) askPresent(ctx context.Context, outdated int) (*shard.Present, er
 	for {
 		witnesses := n.cluster.WitnessesFor(outdated)
 		if witnesses == nil {
-			return nil, nil
+			return n.confirmedPresent(ctx)
 		}
 		answers, all := make([]shard.Present, n.Shards()), shard.PresentOf(0, nil, nil)
 		asking, cancel := context.WithTimeout(ctx, witnessPatience)

@@ -109,8 +109,12 @@ func Restore(ctx context.Context, cfg Config) error {
 	c := cluster.New(member)
 	leave := settings.RegisterLeaveList(c, cfg.FS, cfg.Dir)
 	loaded := settings.RegisterLoaded(c, db)
-	if member.Restore.Version >= version.Sixth {
-		from.CheckLoaded = func() error { return list.checkLoaded(ctx, loaded) }
+	presents := registerLoadedPresents(c, db)
+	from.CheckLoaded = func() (err error) {
+		if member.Restore.Present, err = judgePresents(ctx, c, presents, from.Info()); err != nil || member.Restore.Version < version.Sixth {
+			return err
+		}
+		return list.checkLoaded(ctx, loaded)
 	}
 	from.Register(c, cfg.Backups.Open)
 	if err = c.Start(ctx); err == nil {

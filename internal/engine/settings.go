@@ -16,10 +16,12 @@ import (
 
 // wireSettings gives the agreement on settings its way to the shards' leaders.
 func (n *Node) wireSettings() {
+	registerLoadedPresents(n.cluster, n.db)
 	n.settings = settings.New(settings.Config{
 		Cluster: n.cluster, Views: n.views, Reads: n.Service, DB: n.db, Logger: n.cfg.Logger,
 		Chosen: n.cfg.Chosen, WholeNetwork: n.cfg.WholeNetwork, Collections: n.env.Collections, Exclusions: n.cfg.Exclusions,
 		FS: n.cfg.FS, Dir: n.cfg.Dir, Exclude: n.Exclude, MergeList: n.mergeList, HostNames: n.hostNames, WaitWhile: n.waitWhile,
+		RestoredScope: n.restoredScope, AwaitPresent: n.awaitPresent,
 		Order: onOrder(n, "settings.order", func(ctx context.Context, l *shard.Leader, o shard.SettingsOrder, placed func()) (none, error) {
 			return none{}, l.OrderSettings(ctx, o, placed)
 		}),

@@ -97,3 +97,6 @@ func read(sub *feed.Subscription, shards []int, send func(*Frame) error, cursor 
 	}
 	return err
 }
+
+// TemporaryPrefix starts the name of a consumer that ends with its export. A restore drops those.
+const TemporaryPrefix = "export-temporary-"

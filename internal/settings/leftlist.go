@@ -68,7 +68,9 @@ func (s *Service) TakeLists(ctx context.Context) error {
 	if err := errors.Join(json.NewDecoder(f).Decode(&list), f.Close()); err != nil {
 		return fmt.Errorf("%s is unreadable; delete it if another node was part of the restore, or else restore again: %w", path, err)
 	}
-	if err := s.takeRestoresList(ctx, list); err != nil {
+	if err := s.cfg.AwaitPresent(ctx); err != nil {
+		return err
+	} else if err := s.takeRestoresList(ctx, list); err != nil {
 		return err
 	} else if err := s.cfg.Cluster.ListTaken(ctx); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -45,10 +46,11 @@ func evidenceIn(h store.Header) scopeEvidence {
 
 // scopeBy reads each shard's header in some way. One that cannot be read says nothing.
 func (s *Service) scopeBy(read func(shard int) (store.Header, error)) scopeEvidence {
-	found := scopeEvidence{ToldChosen: s.cfg.Chosen, ToldWhole: !s.cfg.Chosen}
+	found, restored := scopeEvidence{ToldChosen: s.cfg.Chosen, ToldWhole: !s.cfg.Chosen}, s.cfg.RestoredScope()
 	for shard := range s.cfg.Cluster.Shards() {
 		// One that has witnesses is about to take their scope.
 		if header, err := read(shard); err == nil && s.cfg.Cluster.WitnessesFor(shard) == nil {
+			header.Scope = cmp.Or(restored, header.Scope)
 			found.add(evidenceIn(header))
 		}
 	}

@@ -64,6 +64,9 @@ type Config struct {
 	HostNames func([]string) ([]string, error)
 	// WaitWhile returns once something has ceased to hold, or the node has stopped.
 	WaitWhile func(context.Context, func() bool) error
+	// RestoredScope is the one that all shards are about to take after a restore, or zero. AwaitPresent returns once they have.
+	RestoredScope func() store.Scope
+	AwaitPresent  func(context.Context) error
 
 	// Order runs [shard.Leader.OrderSettings] on a shard's leader, and Follow runs [Service.Follow].
 	Order  *rpc.Method[shard.SettingsOrder, none]

@@ -51,6 +51,21 @@ func (p *Present) Add(other Present) {
 	maps.Copy(p.Consumers, other.Consumers)
 }
 
+// Outdates reports whether a shard has something that the mirror has since changed or dropped.
+func (p *Present) Outdates(old Present) bool {
+	for name := range old.Apps {
+		if !p.Apps[name] {
+			return true
+		}
+	}
+	for name, digest := range old.Consumers {
+		if p.Consumers[name] != digest {
+			return true
+		}
+	}
+	return old.Scope != 0 && old.Scope != p.Scope
+}
+
 // PutScope comes before [New], which goes by the recorded scope.
 func (p *Present) PutScope(v store.View, lead entry.Lead) error {
 	h, err := v.Header()

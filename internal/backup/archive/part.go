@@ -34,6 +34,8 @@ type Part struct {
 	Erased Erasure `json:"erased"`
 	// Mark went through the shard's log after the part's snapshot. A shard that lacks it has not come from that state.
 	Mark string `json:"mark,omitempty"`
+	// Short is set if the shard lacks repos that it had, with the operator's knowledge.
+	Short bool `json:"short,omitempty"`
 	// Applied is the last Raft entry in it.
 	Applied    uint64 `json:"applied"`
 	DataFormat int    `json:"dataFormat"`
