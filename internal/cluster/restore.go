@@ -167,7 +167,12 @@ func (c *Cluster) AllKnowSixth(ctx context.Context) bool {
 }
 
 // RestoredPresent returns that of the [Restore], until ListTaken.
-func (c *Cluster) RestoredPresent() string { return c.view.Load().Present }
+func (c *Cluster) RestoredPresent() string {
+	if v := c.view.Load(); v != nil {
+		return v.Present
+	}
+	return ""
+}
 
 // AwaitsList reports whether the restore had a list, and this node has not heard of a call of ListTaken.
 func (c *Cluster) AwaitsList() bool { return c.view.Load().AwaitsList }

@@ -53,7 +53,7 @@ func TestLatestOrderChild(t *testing.T) {
 				_, err := a.nodes[0].Recover(a.ctx, engine.Recovery{Lost: []string{name}, NoBackup: d.IntN(3) == 0, Confirmed: true})
 				require.NoError(a.t, err)
 				m.check()
-				a.within(10*time.Minute, "the refill", func() bool { return a.nodes[0].PartialShards() == nil })
+				a.awaitRefill()
 			}
 			m.check()
 			a.awaitBalance()
@@ -136,6 +136,15 @@ func (a *archived) awaitServed(dids ...string) {
 	}()
 	for _, did := range dids {
 		a.within(10*time.Minute, "serving "+did, func() bool { return a.isServed(did) })
+	}
+}
+
+func (a *archived) awaitRefill() {
+	for deadline := time.Now().Add(10 * time.Minute); a.nodes[0].PartialShards() != nil; time.Sleep(200 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			report, err := a.nodes[0].Recover(a.ctx, engine.Recovery{})
+			require.FailNow(a.t, "the refill took over ten minutes", "%v %v", report.Refilling, err)
+		}
 	}
 }
 
