@@ -45,6 +45,7 @@ func deletionStories() (all []story) {
 		all = append(all, story{fmt.Sprint("deleted on a host that has no listing, and answers ", code), func(m *mirror) {
 			m.hosts[0].evades, m.hosts[0].fails["listRepos"] = code, http.StatusNotImplemented
 			m.load()
+			m.with(func() { m.relays[0].unaware = m.people[0] })
 			m.silently(func() { m.setStatus(m.people[0], deleted) })
 			m.with(func() { m.setStatus(m.people[2], deleted) })
 			m.promised(func() error { return pick(m.info(m.people[2]).Loaded, errors.New("not purged"), m.wrongs()) })

@@ -88,6 +88,7 @@ func stories() []story {
 					m.choose(m.people[:4]...)
 				}
 				m.load()
+				m.with(func() { m.relays[0].unaware = m.people[0] })
 				m.silently(func() { m.setStatus(m.people[0], deleted) })
 				m.with(func() { m.setStatus(m.people[2], deleted) })
 				m.promised(func() error { return pick(m.info(m.people[2]).Loaded, errors.New("not purged"), m.wrongs()) })

@@ -6,6 +6,6 @@
 
 **Cause.** A relay's list and answers were read only for takedowns, and a DID without a host had no limit of patience.
 
-**Fix.** A relay's `deleted` is now a witness, and has the host asked. It hides nothing, since a relay can be behind for good. A DID that has named no host for 14 days counts as deleted.
+**Fix.** A relay's `deleted` is now a witness, and has the host asked. It hides nothing, since a relay can be behind for good. A purged account that a relay lists as active is asked after, since such a host would not show its return. A DID that has named no host for 14 days counts as deleted.
 
 **Test.** `virtual.TestARelaysWordCountsInItsOrder`. `actor.TestAnAccountWhoseDIDNamesNoHostIsPurgedAfterTwoWeeks`.
