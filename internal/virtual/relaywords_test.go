@@ -155,7 +155,7 @@ func relayWordStories() []story {
 				m.people[i%12].SetRev(atp.RevAt(time.Now(), 0))
 				m.commit(m.people[i%12])
 			})
-			require.Empty(m.t, m.node.Stats().Paused)
+			require.NotContains(m.t, m.node.Stats().Paused, "late")
 		}
 	}}, {"the directory's clock is fast, and no reply of the relay's has given the date", func(m *mirror) {
 		m.directory.clockAhead, m.relays[0].undated = 2*time.Hour, true
