@@ -36,10 +36,13 @@ type AppConfig struct {
 	// Previous is an earlier version that a mirror may still have. Such a mirror feeds it, and
 	// readers use it, until this one is complete. It is then dropped. No mirror builds it anew.
 	Previous *AppConfig
+	// ClusterVersion, if set, has Previous stand in for this version until the cluster's version
+	// has been raised to that. Until then nodes can go back to a program that has only Previous.
+	ClusterVersion int
 }
 
 func (c AppConfig) inner() app.Config {
-	inner := app.Config{Name: c.Name, Version: c.Version, ActiveOnly: c.ActiveOnly}
+	inner := app.Config{Name: c.Name, Version: c.Version, ActiveOnly: c.ActiveOnly, ClusterVersion: c.ClusterVersion}
 	if c.App != nil {
 		inner.App = app.Func(func(ctx context.Context, change *app.Change, b *app.Batch) error {
 			return c.App.Apply(ctx, changeOf(change), (*Batch)(b))

@@ -14,9 +14,9 @@ import (
 )
 
 // Config registers the app. Raise the version when keys.go, links.go or normal.go change.
-var Config = atmirror.AppConfig{Name: "backlinks", Version: 2, App: app{usualGathered}, ActiveOnly: true, Previous: &version1}
+var Config = atmirror.AppConfig{Name: "backlinks", Version: 2, App: app{usualGathered}, ActiveOnly: true, Previous: &version1, ClusterVersion: 6}
 
-// A mirror that has version1 answers from it while it builds the present one.
+// A mirror answers from version1 until its cluster's version is raised, and it has built the present one.
 var version1 = atmirror.AppConfig{Name: "backlinks", Version: 1, App: firstApp{}, ActiveOnly: true}
 
 const usualGathered = 1 << 18

@@ -40,6 +40,23 @@ type Config struct {
 	// Previous is an earlier version that a mirror may still have. Such a mirror feeds it, and
 	// readers use it, until this one is complete. It is then dropped. No mirror builds it anew.
 	Previous *Config
+	// ClusterVersion, if set, has Previous stand in for this version until the cluster's version
+	// has been raised to that. Until then nodes can go back to a program that has only Previous.
+	ClusterVersion int
+}
+
+// At returns the versions that a program builds at a cluster version.
+func At(configs []Config, clusterVersion int) []Config {
+	var due []Config
+	for _, c := range configs {
+		for c.ClusterVersion > clusterVersion && c.Previous != nil {
+			c = *c.Previous
+		}
+		if !slices.ContainsFunc(due, func(d Config) bool { return d.Name == c.Name && d.Version == c.Version }) {
+			due = append(due, c)
+		}
+	}
+	return due
 }
 
 // WithPrevious returns the configs, and then each of their Previous versions that they do not list.

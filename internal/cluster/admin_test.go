@@ -124,8 +124,8 @@ func TestTrustingTheDisksEndsAWaitForALostNode(t *testing.T) {
 func TestANodeWithAnOldAppDoesNotLead(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 6, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
-		if cfg.Apps = []string{"feed@2"}; n.Index == 0 {
-			cfg.Apps = []string{"feed@1"}
+		if cfg.Apps = having("feed@2"); n.Index == 0 {
+			cfg.Apps = having("feed@1")
 			cfg.OnLead = func(shard int, _ *replica.Lead) { t.Errorf("the old node was given shard %d", shard) }
 		}
 	}})
@@ -151,3 +151,5 @@ func TestStatusSaysWhetherADrainedNodeIsNeeded(t *testing.T) {
 	s.Nodes[1].Stop()
 	s.write(0, 10)
 }
+
+func having(apps ...string) func(int) []string { return func(int) []string { return apps } }

@@ -60,9 +60,9 @@ type Config struct {
 	// Shards and Replicas are fixed when a cluster is created. Zero means the
 	// cluster's own, or the default for a new one; any other value must match.
 	Shards, Replicas int
-	// Apps lists this node's apps as name@version. A node passes a shard's lead
+	// Apps, if set, lists this node's apps at a cluster version, as name@version. A node passes a shard's lead
 	// on while another live replica has all of these and more, or newer ones.
-	Apps []string
+	Apps func(clusterVersion int) []string
 	// OnLead is as in package replica, for shards only.
 	OnLead func(shard int, lead *replica.Lead)
 	// Watcher, OnWrite, OnUnreadable, Overloaded, Strain and Borrowed are as in package replica.

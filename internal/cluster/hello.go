@@ -50,7 +50,7 @@ func (h hello) versions() version.Range {
 
 func (c *Cluster) hello() hello {
 	mine := c.Versions()
-	h := hello{Format: mine.Oldest, Newest: mine.Newest, ID: c.id, Addr: c.addr, Boot: c.boot, Running: c.running(), Apps: c.cfg.Apps, Run: c.host.Incarnation(uint64(c.id))}
+	h := hello{Format: mine.Oldest, Newest: mine.Newest, ID: c.id, Addr: c.addr, Boot: c.boot, Running: c.running(), Apps: c.appsAt(mine.Oldest), Run: c.host.Incarnation(uint64(c.id))}
 	if v := c.view.Load(); v != nil {
 		h.Cluster, h.Version = v.Cluster, v.Version
 	} else {
@@ -104,7 +104,7 @@ func (c *Cluster) notePeer(h hello) {
 	if !c.Versions().Meets(h.versions()) {
 		return
 	}
-	c.ahead.Store(h.ID, ahead(h.Apps, c.cfg.Apps))
+	c.ahead.Store(h.ID, ahead(h.Apps, c.appsAt(h.Format))) // To hear of a raise first is not to be ahead.
 	v := c.view.Load()
 	if v == nil || h.Cluster != v.Cluster || !h.Running {
 		return

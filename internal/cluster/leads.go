@@ -95,6 +95,14 @@ func (p *picture) mayLead(id NodeID, g *ledGroup) bool {
 	return !overtaken && (!m.Draining || outranks && g.Slot != p.metaSlot())
 }
 
+// appsAt lists this node's apps at a cluster version.
+func (c *Cluster) appsAt(v int) []string {
+	if c.cfg.Apps == nil {
+		return nil
+	}
+	return c.cfg.Apps(v)
+}
+
 // ahead reports whether a has every app of b, none older, and something more.
 func ahead(a, b []string) bool { return covers(a, b) && !covers(b, a) }
 

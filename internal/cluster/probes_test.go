@@ -64,7 +64,7 @@ func TestDrainingTheOnlyNodeWithAnAppEndsWithTheReason(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, clustertest.Options{Nodes: 3, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
 		if n.Index == 2 {
-			cfg.Apps = []string{"new@1"}
+			cfg.Apps = having("new@1")
 		}
 	}})
 	err := s.Nodes[0].Release(s.Context(), s.Nodes[2].Addr)

@@ -147,7 +147,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		c.noteContact()
 	}
 	v := c.view.Load()
-	r := &report{Version: v.Version, Boot: c.boot, Zone: c.cfg.Zone, Apps: c.cfg.Apps, Stopping: c.stopping.Load(), Fitness: c.Fitness(), Health: c.host.Health(), Space: c.host.Space(), Work: c.workload()}
+	r := &report{Version: v.Version, Boot: c.boot, Zone: c.cfg.Zone, Apps: c.appsAt(v.required()), Stopping: c.stopping.Load(), Fitness: c.Fitness(), Health: c.host.Health(), Space: c.host.Space(), Work: c.workload()}
 	r.Program, r.Saved, r.OldSecret = c.cfg.Versions, int(c.savedVersion.Load()), c.cfg.OldSecret != ""
 	r.Distance, r.Detoured = c.host.RoundTrip(), c.detoured(v.layout)
 	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < hintLife {

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/netip"
@@ -243,14 +242,10 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 
 // member describes the node to its cluster.
 func (cfg *Config) member(db *pebble.DB) cluster.Config {
-	var apps []string
-	for _, a := range cfg.Apps {
-		apps = append(apps, fmt.Sprintf("%s@%d", a.Name, a.Version))
-	}
 	return cluster.Config{
 		Dir: cfg.Dir, FS: cfg.FS, Net: cfg.Net, DB: db, Logger: cfg.Logger,
 		PeerListen: cfg.PeerListen, Advertise: cfg.Advertise, Join: cfg.Join, Secret: cfg.Secret, Zone: cfg.Zone,
-		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, Apps: apps,
+		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, Apps: cfg.appsAt,
 		SnapshotBytes: int(cfg.CopyBytes), LogBytes: cfg.LogBytes, FitnessSlack: cfg.FitnessSlack, OldSecret: cfg.OldSecret, Versions: cfg.Versions,
 	}
 }
@@ -279,7 +274,7 @@ func (n *Node) wire() {
 	member.Borrowed = func() uint64 { return n.brake.Borrowed() + n.merger.Borrowed() }
 	n.cluster = cluster.New(member)
 	env.ActiveVersion = n.cluster.ActiveVersion
-	n.backups = backup.Register(n.cluster, backupLeaders{n}, member.Apps, cfg.Backups, cfg.Logger)
+	n.backups = backup.Register(n.cluster, backupLeaders{n}, cfg.appsAt(version.Newest), cfg.Backups, cfg.Logger)
 	trusted := []string{cfg.PLC, cmp.Or(cfg.PLCExport, cfg.PLC)}
 	if env.Seed != "" {
 		trusted = append(trusted, env.Seed)

@@ -45,6 +45,14 @@ func (n *Node) registerAppCalls() appCalls {
 	}
 }
 
+// appsAt names the versions that the program builds at a cluster version.
+func (cfg *Config) appsAt(clusterVersion int) (names []string) {
+	for _, a := range app.At(cfg.Apps, clusterVersion) {
+		names = append(names, fmt.Sprintf("%s@%d", a.Name, a.Version))
+	}
+	return names
+}
+
 // promoteApps tells the shards when a version is complete in all of them. It runs on one node.
 func (n *Node) promoteApps(ctx context.Context) {
 	for len(n.cfg.Apps) > 0 && syncx.Sleep(ctx, time.Second) {
@@ -100,7 +108,7 @@ func versionsOf(m cluster.NodeStatus, name string) (own []int) {
 // DropApp removes one version of a Go app, or all, with its state. No node that is up may
 // still have that, or it would be added again.
 func (n *Node) DropApp(ctx context.Context, name string, version int) error {
-	for _, a := range n.cfg.Apps {
+	for _, a := range app.At(n.cfg.Apps, n.cluster.ActiveVersion()) {
 		if a.Name == name && (version == AllVersions || version == a.Version) {
 			return fmt.Errorf("%w: version %d of app %s is part of this program; remove it there first", ErrInvalid, a.Version, name)
 		}

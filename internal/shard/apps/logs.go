@@ -54,8 +54,11 @@ func (a *Version) closeSegment(w *store.Writes) {
 	}
 }
 
-// Tend does what is due for each app: deleting, building again, or trimming its log.
+// Tend does what is due for each app: adding, deleting, building again, or trimming its log.
 func (r *Registry) Tend() (err error) {
+	if err := r.followRaise(); err != nil {
+		return err
+	}
 	r.tending.Lock()
 	defer r.tending.Unlock()
 	for _, a := range r.list() {
@@ -65,7 +68,7 @@ func (r *Registry) Tend() (err error) {
 		switch {
 		case row.Dropping:
 			err = r.finishDrop(a)
-		case row.Lapsed && a.previous:
+		case row.Lapsed && r.isPrevious(a):
 			err = r.Drop(r.ctx, a.name, a.version, a.id)
 		case row.Lapsed:
 			err = r.rebuild(a)

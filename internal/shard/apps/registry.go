@@ -63,7 +63,8 @@ type Registry struct {
 	view   store.View
 	config Config
 
-	set     atomic.Pointer[Set] // changing it takes the log's lock
+	set     atomic.Pointer[Set]          // changing it takes the log's lock
+	program atomic.Pointer[[]app.Config] // the versions to build, at the cluster's present version
 	users   users
 	added   syncx.Signal
 	missing atomic.Pointer[[]string] // see Missing
@@ -94,6 +95,7 @@ func Load(log *entry.Log, view store.View, c Config, rows []store.App, last uint
 		a.head, set.list = head, append(set.list, a)
 	}
 	r.set.Store(set)
+	r.program.Store(new(app.At(c.Program, log.Version())))
 	return r, nil
 }
 
@@ -161,14 +163,13 @@ func (r *Registry) InHandBefore(since uint64) bool {
 
 // Version is one version of an app.
 type Version struct {
-	id      uint32
-	name    string
-	version int
-	handler app.App // nil if this node lacks it
-	// previous is set if the program has it only as another's Previous.
-	previous, activeOnly bool
-	lapsed               atomic.Bool
-	stacks               rate.Sometimes // a bug that panics on every repo must not fill the disk with them
+	id         uint32
+	name       string
+	version    int
+	handler    app.App // nil if this node lacks it
+	activeOnly bool
+	lapsed     atomic.Bool
+	stacks     rate.Sometimes // a bug that panics on every repo must not fill the disk with them
 
 	// Guarded by the log's lock.
 	row          store.App
@@ -190,7 +191,7 @@ func (r *Registry) newVersion(row store.App) *Version {
 	is := func(c app.Config) bool { return c.Name == row.Name && c.Version == row.Version }
 	all := app.WithPrevious(r.config.Program)
 	if i := slices.IndexFunc(all, is); i >= 0 {
-		a.handler, a.previous = all[i].App, !slices.ContainsFunc(r.config.Program, is)
+		a.handler = all[i].App
 	}
 	return a
 }

@@ -50,11 +50,25 @@ func (s *Set) successor(a *Version) (next *Version) {
 	return next
 }
 
+// isPrevious reports whether the program has a version only as the Previous of one that has begun.
+func (r *Registry) isPrevious(a *Version) bool {
+	return a.handler != nil && !slices.ContainsFunc(*r.program.Load(), func(c app.Config) bool { return c.Name == a.name && c.Version == a.version })
+}
+
+// followRaise adds the versions that have waited for the cluster's.
+func (r *Registry) followRaise() error {
+	due := app.At(r.config.Program, r.log.Version())
+	if slices.EqualFunc(*r.program.Swap(&due), due, func(a, b app.Config) bool { return a.Version == b.Version }) {
+		return nil
+	}
+	return r.Adopt()
+}
+
 // Retire drops the versions that the program has only as a Previous, once they are of no more use.
 // lacked reports whether some node may be unable to read the version that has taken their place.
 func (r *Registry) Retire(lacked func(name string, version int) bool) error {
 	for _, a := range r.list() {
-		if !a.previous {
+		if !r.isPrevious(a) {
 			continue
 		}
 		var next *Version
@@ -146,7 +160,7 @@ func (r *Registry) ClearStopped() (cleared bool, err error) {
 	}
 	return false, r.log.Commit(r.ctx, func(e *entry.Entry) {
 		for _, a := range r.list() {
-			if hasRows(a) && !a.row.Dropping && !a.previous { // Tend drops those.
+			if hasRows(a) && !a.row.Dropping && !r.isPrevious(a) { // Tend drops those.
 				r.renew(e, a, true)
 			}
 		}
@@ -201,14 +215,14 @@ func (r *Registry) compare(h *store.Header, apps *Set) (missing []string, differ
 // With only older versions that have yet to be built, it does so once no other node is known to have a newer program.
 func (r *Registry) replaces(apps *Set, a *Version) bool {
 	fallback := func(b *Version) bool { return b.is(a.name) && b.handler != nil && b.built() }
-	return slices.ContainsFunc(r.config.Program, func(c app.Config) bool {
+	return slices.ContainsFunc(*r.program.Load(), func(c app.Config) bool {
 		return c.Name == a.name && (c.Version > a.version || slices.ContainsFunc(apps.list, fallback) || !r.config.Overtaken())
 	})
 }
 
 // unregistered returns the program's apps that the shard lacks.
 func (r *Registry) unregistered(apps *Set) []app.Config {
-	return slices.DeleteFunc(slices.Clone(r.config.Program), func(c app.Config) bool {
+	return slices.DeleteFunc(slices.Clone(*r.program.Load()), func(c app.Config) bool {
 		return slices.ContainsFunc(apps.list, func(a *Version) bool { return a.is(c.Name) && a.version == c.Version })
 	})
 }
