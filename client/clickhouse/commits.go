@@ -144,6 +144,7 @@ func (s *session) takeOver(ctx context.Context, node, writer string) (bool, erro
 		return false, fmt.Errorf("the last row of atmirror_commits is damaged: %w", err)
 	}
 	if last.Leased && stored.Writer != "" && stored.Writer != writer {
+		s.stoodBy = true
 		return false, nil
 	}
 	if len(stored.Cursors) != s.Workers {

@@ -75,18 +75,29 @@ func (s Sink) Run(ctx context.Context) error {
 	}
 	writer := rand.Text()
 	var previous *session
+	wroteLast := false // as far as this sink knows
 	err = follower.Run(ctx, func(node string) (bool, error) {
 		next := &session{Follower: follower, db: db, previous: previous}
 		committed, err := next.run(ctx, node, writer)
 		if next.previous == nil {
 			previous = next
 		}
+		if next.log != nil {
+			wroteLast = previous == next && !errors.Is(next.log.err, errOvertaken)
+		} else if next.stoodBy {
+			wroteLast = false
+		}
 		return committed, err
 	})
-	if err == nil && previous != nil && previous.log != nil && len(previous.log.state.Batches) > 0 && !errors.Is(previous.log.err, errOvertaken) {
+	switch {
+	case err != nil:
+		return err
+	case !wroteLast:
+		return db.checkNoneAbandoned(ctx)
+	case len(previous.log.state.Batches) > 0:
 		return errHalfPublished
 	}
-	return err
+	return nil
 }
 
 var errHalfPublished = errors.New("the sink has stopped in the middle of a batch, which it finishes at its next start: " +
@@ -104,6 +115,8 @@ type session struct {
 	known sync.Map
 	// previous is this sink's last session that took over, until this one has.
 	previous *session
+	// stoodBy is set once it has found the lease to be another's.
+	stoodBy bool
 }
 
 // run always returns an error.

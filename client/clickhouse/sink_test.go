@@ -47,6 +47,7 @@ func TestSessionsOnClickHouse(t *testing.T) {
 		"a_views_table_is_found_as_in_26_3":    (*fixture).oddTarget,
 		"no_setting_is_newer_than_26_2":        (*fixture).oldSettings,
 		"a_stop_in_a_batch_is_not_clean":       (*fixture).uncleanStop,
+		"nor_is_a_stop_before_it_is_taken_up":  (*fixture).stopBeforeTakingOver,
 		"a_rewind_keeps_a_committed_cursor":    (*fixture).rewindBesideABatch,
 		"strange_databases_are_refused":        (*fixture).refusals,
 	} {

@@ -85,3 +85,27 @@ func (f *fixture) rewindBesideABatch() {
 	require.ErrorContains(f, err, "lost writes")
 	require.Equal(f, "new", s.log.current().Cursors[0])
 }
+
+func (f *fixture) stopBeforeTakingOver() {
+	stopped, stop := context.WithCancel(f.Context())
+	stop()
+	run := func(server string) error {
+		return Sink{Database: server + "/" + f.database, Nodes: []string{f.node}, Consumer: "a", Logger: slog.New(slog.DiscardHandler)}.Run(stopped)
+	}
+	other := f.begun()
+	require.NoError(f, run(f.server.URL))
+	require.NoError(f, other.commit(f.Context(), &batch{Steps: 1}, func(*state) {}))
+	require.ErrorIs(f, run(f.server.URL), errHalfPublished)
+
+	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	defer down.Close()
+	require.ErrorContains(f, run(down.URL), "cannot tell")
+
+	standby := f.newSession()
+	direct := standby.db.client.Transport
+	standby.db.client.Transport = transport(func(r *http.Request) (*http.Response, error) {
+		require.NoError(f, other.log.commit(f.Context(), func(*state, uint64) {}))
+		return direct.RoundTrip(r)
+	})
+	require.NoError(f, standby.db.checkNoneAbandoned(stopped), "the other is at work")
+}
