@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/server"
@@ -22,6 +23,8 @@ const (
 	exclusionsTitle = "status,name"
 	placeTitle      = "ordered_at"
 	exportedTitle   = exclusionsTitle + "," + placeTitle
+
+	ordersPath = "/v1/exclusions?orders=true&cursor="
 )
 
 type exclusionsCmd struct {
@@ -56,7 +59,7 @@ func (c *exclusionsExportCmd) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	placed, err := c.exclusionPages(ctx, "/v1/exclusions?orders=true&cursor=")
+	placed, err := c.exclusionPages(ctx, ordersPath)
 	if err == nil {
 		_, err = io.WriteString(out, exportedText(orders.SetOf(orders.List(all).Lines(orders.Earliest), placed.Orders)))
 	}
@@ -90,11 +93,13 @@ func (c *exclusionsImportCmd) Run(ctx context.Context, out io.Writer) error {
 		return usageError{err}
 	}
 	excluded := orders.List(all).OnlyExclusions()
-	if len(excluded.Orders) > 0 {
+	if len(excluded.Orders) > 0 || query.Exclusions(excluded).Len() > trackChunk {
 		if places, err := c.placesOrders(ctx); err != nil {
 			return err
 		} else if !places {
 			excluded = excluded.WithoutPlaces()
+		} else if err := c.checkUnplaced(ctx, excluded.Lines(orders.Unplaced)); err != nil {
+			return err
 		}
 	}
 	var unsaved error
@@ -124,12 +129,30 @@ func (c *client) placesOrders(ctx context.Context) (bool, error) {
 	return status.Version.Active >= versions.Sixth, err
 }
 
+// checkUnplaced refuses lines that contradict a lifting. The node would too, but only after the list's earlier requests.
+func (c *client) checkUnplaced(ctx context.Context, lines []orders.Order) (err error) {
+	if len(lines) == 0 {
+		return nil
+	}
+	for i, o := range lines {
+		if o.Key().Topic == orders.HostHiding {
+			if lines[i].Name, err = hosts.Name(o.Name); err != nil {
+				return err
+			}
+		}
+	}
+	known, err := c.exclusionPages(ctx, ordersPath)
+	if err != nil {
+		return err
+	}
+	return orders.SetOf(known.Orders).Check(lines)
+}
+
 // partsOf splits a list into requests.
 func partsOf(all query.Exclusions) (parts []query.Exclusions) {
 	for chunk := range slices.Chunk(all.Orders, trackChunk/4) {
 		parts = append(parts, query.Exclusions{Orders: chunk})
 	}
-	// Lines without places go together as far as they can, so that one that is refused stops the rest.
 	room := 0
 	for i, list := range listsOf(&all) {
 		for _, name := range *list.names {

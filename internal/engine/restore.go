@@ -104,7 +104,11 @@ func Restore(ctx context.Context, cfg Config) error {
 	}
 	member := cfg.member(db)
 	member.Restore = from.Config()
-	cfg.Exclusions, member.Restore.Version = list.left(member.Restore.Version)
+	backedUp := member.Restore.Version
+	if cfg.Exclusions, member.Restore.Version = list.left(backedUp); member.Restore.Version > backedUp {
+		cfg.Logger.Warn("the list of exclusions is from after a raise, so the restored cluster is raised too, and cannot go back to an older program",
+			"from", backedUp, "to", member.Restore.Version)
+	}
 	member.Restore.HasList = cfg.Exclusions.Len() > 0
 	c := cluster.New(member)
 	leave := settings.RegisterLeaveList(c, cfg.FS, cfg.Dir)

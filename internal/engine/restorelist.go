@@ -81,11 +81,14 @@ func (l *restoreList) check(inBackup func(like []orders.Order) (orders.Set, erro
 }
 
 // left returns the list that the new cluster is to carry out, and that cluster's version.
-// It is the backup's, unless the orders show that the mirror has been raised since.
+// It is the backup's, unless the orders show that the mirror has been raised since: it has dated one itself,
+// or has exported whom it let in. Anybody can date an exclusion.
 func (l *restoreList) left(backupVersion int) (query.Exclusions, int) {
 	all := orders.List(l.given)
 	all.Orders = orders.SetOf(all.Orders, l.kept).Sorted()
-	if backupVersion < version.Sixth && !slices.ContainsFunc(all.Orders, func(o orders.Order) bool { return o.Place > orders.Earliest }) {
+	raised := slices.ContainsFunc(l.kept, func(o orders.Order) bool { return o.Place > orders.Earliest }) ||
+		slices.ContainsFunc(all.Orders, func(o orders.Order) bool { return o.Status.Admits() })
+	if backupVersion < version.Sixth && !raised {
 		return query.Exclusions(all.WithoutPlaces()), backupVersion
 	}
 	return query.Exclusions(all), max(backupVersion, version.Sixth)

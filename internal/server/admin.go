@@ -58,7 +58,7 @@ func (s *Server) remedyRoutes() {
 		}).Within(moveTimeout))
 	}
 	s.Mux.Handle("POST /v1/cluster/raise-version", bodiless(func(r *http.Request) (any, error) { return c.RaiseVersion(r.Context()) }))
-	s.Mux.Handle("POST /v1/cluster/recover", explained(s.recoverShards).Within(moveTimeout))
+	s.Mux.Handle("POST /v1/cluster/recover", s.recoverShards())
 	s.json("POST /v1/cluster/trust-disk", func(r *http.Request) (any, error) { return s.node.TrustDisks(r.Context()) })
 	s.Mux.HandleFunc("GET "+backupPath, s.backup)
 	s.Mux.HandleFunc("POST "+backupPath, s.backup)

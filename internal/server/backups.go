@@ -10,7 +10,6 @@ import (
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/bucket"
-	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/erasure"
 )
 
@@ -39,14 +38,6 @@ func (s *Server) saveBackup(r *http.Request) (any, error) {
 		}
 	}
 	return s.node.Backups().Save(r.Context(), to, order.Whole)
-}
-
-func (s *Server) recoverShards(r *http.Request) (any, error) {
-	var order engine.Recovery
-	if err := httpjson.Read(r, &order); err != nil {
-		return nil, err
-	}
-	return s.node.Recover(r.Context(), order)
 }
 
 // ErasureReport adds the scheduled backups, once the nodes are done.
