@@ -24,6 +24,7 @@ import (
 const (
 	headActive = 1 << iota
 	headHasOps
+	headSameHandle
 )
 
 // An op's flags are its action, then two bits each for the new and the old side.
@@ -74,6 +75,8 @@ type Part struct {
 	Handle, Host string
 	// HasOps is false when the consumer asked for heads only.
 	HasOps bool
+	// SameHandle, from version.Sixth, marks a change of identity that is known to leave the handle as it was.
+	SameHandle bool
 
 	ops []byte
 	// returns is set if the change shows an account that may have been told as hidden or purged. No filter leaves it out.
@@ -107,6 +110,9 @@ func (p *Part) appendHead(dst []byte) []byte {
 	if p.HasOps {
 		flags |= headHasOps
 	}
+	if p.SameHandle {
+		flags |= headSameHandle
+	}
 	dst = append(dst, byte(p.Kind), flags)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(p.Since))
 	dst = binary.BigEndian.AppendUint64(dst, uint64(p.Rev))
@@ -123,7 +129,7 @@ func DecodePart(item []byte) (Part, error) {
 	var p Part
 	p.Kind = app.Kind(d.take(1)[0])
 	flags := d.take(1)[0]
-	p.Active, p.HasOps = flags&headActive != 0, flags&headHasOps != 0
+	p.Active, p.HasOps, p.SameHandle = flags&headActive != 0, flags&headHasOps != 0, flags&headSameHandle != 0
 	p.Since = atp.Rev(binary.BigEndian.Uint64(d.take(8)))
 	p.Rev = atp.Rev(binary.BigEndian.Uint64(d.take(8)))
 	p.DID, p.Status = string(d.sized()), string(d.sized())

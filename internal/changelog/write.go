@@ -75,6 +75,12 @@ func NewDraft(c *app.Change, ahead Ahead) (*Draft, error) {
 // Unsure marks a change whose ops come from what could be read of a damaged copy.
 func (d *Draft) Unsure() { d.entry.form = formUnsure }
 
+// SameHandle sets [Part.SameHandle] in a change of identity.
+func (d *Draft) SameHandle() {
+	d.entry.part.SameHandle = true
+	d.item = d.entry.part.appendHead(d.item[:0])
+}
+
 func (raw *rawOp) set(op *atp.Op) {
 	raw.action, raw.path = op.Action, append(raw.path[:0], op.Path...)
 	raw.now, raw.old = sideOf(&op.CID, op.Record), sideOf(&op.Prev, op.Old)

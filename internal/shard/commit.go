@@ -40,6 +40,7 @@ func (r *repo) tell(task actor.Task) {
 	if err == nil {
 		err = r.apply(change.Describe(kind, r.DID, &r.State), nil, func(app uint32) bool { return r.Loaded() && r.HasSeen(app) },
 			func(p *change.Prepared, _ actor.World) {
+				r.markSameHandle(kind, p)
 				r.ToldNews(task)
 				r.Told(p.ActiveOnly())
 			})

@@ -4,21 +4,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/version"
 )
-
-// announced takes an #identity event. Each relay brings its own copy.
-func (r *repo) announced(w actor.World, ev *verify.Event) {
-	last := r.AnnouncedFor
-	if r.AnnouncedOn(w, actor.Time(ev.Date)); r.AnnouncedFor != last {
-		r.HandleAnnounced(ev.Handle)
-	}
-}
 
 // tellDeletes logs those of a commit that the first load covers, for readers who know the repo from elsewhere.
 func (r *repo) tellDeletes(ev *verify.Event) error {

@@ -1,12 +1,16 @@
 package tap
 
 import (
+	"bytes"
+	"context"
 	"slices"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
 )
 
 // An event that is sent again may still be with whoever had it first, and be applied there after the repo's later ones.
-// So those are kept for a while. If a second answer to the event comes, they are sent again, in order.
+// So those are kept for a while. If a second answer to the event comes, the last for each record is sent again.
 
 const (
 	doubtFor = 10 * time.Minute
@@ -16,13 +20,15 @@ const (
 
 // doubt is one repo's events that have gone out twice, and what has been sent since.
 type doubt struct {
-	shard    int
-	ids      []uint64
-	group    uint64 // of the first of those
-	later    []*run
-	bytes    int
-	until    time.Time
-	overtook bool // An answer shows that the later ones came first.
+	shard     int
+	ids       []uint64
+	group     uint64 // of the first of those
+	later     []*run
+	bytes     int
+	owed      int // answers
+	until     time.Time
+	overtook  bool // An answer shows that the later ones came first.
+	repeating bool
 }
 
 // doubts take up to an eighth of heldBytes. The queue's lock guards them.
@@ -41,6 +47,7 @@ func (q *queue) doubtLocked(r *run, id uint64) {
 		d = &doubt{shard: r.shard, group: r.group}
 		q.doubts.byRepo[r.did] = d
 	}
+	d.owed++
 	if d.until = q.now().Add(doubtFor); q.doubts.byID[id] == nil {
 		q.doubts.byID[id], d.ids = d, append(d.ids, id)
 		q.doubts.charge(d, doubtBytes)
@@ -85,8 +92,9 @@ func (r *run) repeated() *run {
 
 // answeredAgainLocked takes an answer to an event that needs none.
 func (q *queue) answeredAgainLocked(id uint64) {
-	if d := q.doubts.byID[id]; d != nil && len(d.later) > 0 {
+	if d := q.doubts.byID[id]; d != nil && len(d.later) > 0 && d.owed > 0 {
 		d.overtook = true
+		d.owed--
 	}
 }
 
@@ -94,10 +102,11 @@ func (q *queue) answeredAgainLocked(id uint64) {
 func (q *queue) settleDoubtsLocked() {
 	now := q.now()
 	for did, d := range q.doubts.byRepo {
-		if d.overtook && q.repoQueues[did] == nil {
-			d.overtook = false
-			for _, r := range d.later {
-				q.returnLocked(r.repeated())
+		idle := q.repoQueues[did] == nil
+		if d.repeating = d.repeating && !idle; d.overtook && idle {
+			d.overtook, d.repeating = false, true
+			for _, r := range d.latest() {
+				q.returnLocked(r)
 			}
 		} else if !d.overtook && now.After(d.until) {
 			q.doubts.forget(did)
@@ -105,14 +114,85 @@ func (q *queue) settleDoubtsLocked() {
 	}
 }
 
-// forgetDoubts is for a shard that has had an erasure. It reports whether none of their events is being repeated.
-func (q *queue) forgetDoubts(shard int) bool {
+// latest leaves out each event that a later one undoes. A repeat can then be cut short anywhere, and does no harm.
+func (d *doubt) latest() (runs []*run) {
+	undone, deleted := map[string]bool{}, false
+	for _, sent := range slices.Backward(d.later) {
+		r := sent.repeated()
+		for i, frame := range r.events {
+			if frame == nil {
+				continue
+			}
+			key := recordKey(frame)
+			if undone[key] || deleted {
+				r.events[i] = nil
+				r.left--
+			}
+			undone[key], deleted = true, deleted || r.identity && bytes.HasSuffix(frame, []byte(`"deleted"}}`))
+		}
+		if r.left > 0 {
+			runs = append(runs, r)
+		}
+	}
+	slices.Reverse(runs)
+	return runs
+}
+
+// recordKey returns an event's collection and rkey, or "" if it is an identity's. Quotes in other fields are escaped.
+func recordKey(frame []byte) string {
+	_, rest, _ := bytes.Cut(frame, []byte(`","collection":`))
+	key, _, _ := bytes.Cut(rest, []byte(`,"action":"`))
+	return string(key)
+}
+
+// doubted returns a shard's doubts by repo.
+func (q *queue) doubted(shard int) map[string]*doubt {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	found := map[string]*doubt{}
+	for did, d := range q.doubts.byRepo {
+		if d.shard == shard {
+			found[did] = d
+		}
+	}
+	return found
+}
+
+// keepDoubts forgets a shard's doubts but for some repos'. It reports whether no other's event is being repeated.
+func (q *queue) keepDoubts(shard int, kept map[string]*doubt) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for did, d := range q.doubts.byRepo {
-		if d.shard == shard {
+		if d.shard == shard && kept[did] == nil {
 			q.doubts.forget(did)
 		}
 	}
-	return !slices.ContainsFunc(q.windows[shard].runs, func(r *run) bool { return r.repeat && r.state != done })
+	return !slices.ContainsFunc(q.windows[shard].runs, func(r *run) bool { return r.repeat && r.state != done && kept[r.did] == nil })
+}
+
+// inheritDoubts takes those of a queue that has stopped.
+func (q *queue) inheritDoubts(former map[string]*doubt) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for did, was := range former {
+		d := *was
+		d.overtook = d.overtook || d.repeating
+		q.doubts.byRepo[did], q.doubts.bytes = &d, q.doubts.bytes+d.bytes
+		for _, id := range d.ids {
+			q.doubts.byID[id] = &d
+		}
+	}
+}
+
+// withoutErased keeps the doubts of the accounts that are seen not to be erased.
+func (s *Service) withoutErased(ctx context.Context, all map[string]*doubt) map[string]*doubt {
+	ctx, cancel := context.WithTimeout(ctx, lookPatience)
+	defer cancel()
+	kept := map[string]*doubt{}
+	for did, d := range all {
+		if repo, err := s.node.Repo(ctx, did); err == nil && repo.Status != actor.Erased {
+			kept[did] = d
+		}
+	}
+	return kept
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func TestEventsThatOvertookASlowClientComeAgainAfterItsAck(t *testing.T) {
@@ -66,4 +67,81 @@ func TestEventsThatOvertookASlowRequestComeAgainAfterItsAnswer(t *testing.T) {
 		p.run(ctx)
 		require.Equal(t, "3-0", last.Load())
 	})
+}
+
+// overtake has one client stay at an event, while another gets it and then a record's create and delete.
+func (r *rig) overtake() (slow wireEvent, all []wireEvent) {
+	r.appendRecords(app.Commit, alice, 2, 1)
+	r.appendRecords(app.Commit, alice, 3, 1)
+	r.append(0, app.Change{Kind: app.Commit, DID: alice, Since: 3, Rev: 4}, atp.Op{Action: atp.Delete, Path: "a.b.c/3-0"})
+	r.read(0, 1<<30)
+	slow = r.take(new(client))[0]
+	r.queue.sweep(r.now.Add(time.Second))
+	all = r.drain()
+	require.Len(r.t, all, 3)
+	return slow, all
+}
+
+func TestARepeatHasNoEventThatALaterOneUndoes(t *testing.T) {
+	r := newRig(t, 1)
+	slow, all := r.overtake()
+	repeat := func() []wireEvent {
+		r.queue.ack([]uint64{slow.ID})
+		r.queue.sweep(r.now)
+		return r.drain()
+	}
+	require.Equal(t, all[2:], repeat())
+	require.Empty(t, repeat(), "it was sent only twice")
+
+	r = newRig(t, 1)
+	slow, _ = r.overtake()
+	r.appendRecords(app.Commit, alice, 5, 1)
+	r.append(0, app.Change{Kind: app.Purge, DID: alice, Since: 5, Rev: 5, Status: "deleted"})
+	all = r.drain()
+	require.Len(t, all, 2)
+	require.Equal(t, all[1:], repeat())
+}
+
+func TestARepeatOutlastsAnotherAccountsErasure(t *testing.T) {
+	for _, begun := range []bool{false, true} {
+		r := newRig(t, 1)
+		slow, all := r.overtake()
+		saved, _ := r.queue.sweep(r.now)
+		if begun {
+			r.queue.ack([]uint64{slow.ID})
+			r.queue.sweep(r.now)
+		}
+		require.True(t, r.queue.keepDoubts(0, r.queue.doubted(0)))
+		stopped := r.queue
+		r.restart(saved)
+		if r.queue.inheritDoubts(stopped.doubted(0)); !begun {
+			r.queue.ack([]uint64{slow.ID})
+		}
+		r.queue.sweep(r.now)
+		require.False(t, r.queue.keepDoubts(0, nil), "its own erasure stops the hub")
+		require.Equal(t, all[2:], r.drain())
+	}
+}
+
+func TestARepeatOutlastsAMoveOfTheHub(t *testing.T) {
+	r := newRig(t, 1)
+	slow, all := r.overtake()
+	saved, _ := r.queue.sweep(r.now)
+	r.restart(saved)
+	r.queue.ack([]uint64{slow.ID})
+	r.queue.sweep(r.now)
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, all[2:], r.drain()) })
+}
+
+func TestAnInheritedRepeatAndItsSecondReadingAreBothAcked(t *testing.T) {
+	r := newRig(t, 1)
+	slow, all := r.overtake()
+	stopped := r.queue
+	r.restart([]uint64{0})
+	r.queue.inheritDoubts(stopped.doubted(0))
+	r.queue.ack([]uint64{slow.ID})
+	r.queue.sweep(r.now)
+	require.Equal(t, append(all[2:], all...), r.drain())
+	saved, _ := r.queue.sweep(r.now)
+	require.Equal(t, r.ends, saved)
 }

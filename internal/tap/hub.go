@@ -105,6 +105,7 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 type legacy struct {
 	of      store.Connection
 	handled *handled
+	doubts  map[string]*doubt
 }
 
 // rereads reports whether a hub has stopped only so that the logs are read again.
@@ -123,7 +124,7 @@ func (h *hub) legacy(shard int) legacy {
 	} else if former != inherited.of {
 		inherited = legacy{}
 	}
-	return legacy{own, h.queue.handled(shard).after(inherited.handled)}
+	return legacy{own, h.queue.handled(shard).after(inherited.handled), h.queue.doubted(shard)}
 }
 
 // checkKept refuses a filter that asks for what the mirror does not keep now.
@@ -157,7 +158,10 @@ func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *rendere
 		p.end = chunk.Next.NextSlot()
 		own, former := h.sub.Connection(r.shard)
 		if former == left.of {
-			p.handled = left.handled
+			if p.handled = left.handled; len(left.doubts) > 0 {
+				h.queue.inheritDoubts(s.withoutErased(h.ctx, left.doubts))
+				left.doubts = nil
+			}
 		}
 		if acked == 0 && len(chunk.Value) > 0 {
 			acked = chunk.Value[0].Slot // The reader began at the saved ack.

@@ -57,6 +57,8 @@ type run struct {
 	end    uint64    // among the bytes that the client has taken
 }
 
+func bySlot(a, b *run) int { return cmp.Compare(a.first, b.first) }
+
 func isDone(r *run) bool { return r.state == done }
 
 // client is one attachment to the queue.
@@ -119,6 +121,7 @@ type queue struct {
 
 	checks        [checkLists][]*uncheckedHandle // that are due, and some that are settled
 	postponed     map[int64][]*uncheckedHandle   // by the second at which they are due
+	waited        map[string]uncheckedHandle     // by DID, those that an earlier queue had in its window
 	checkDue      sync.Cond
 	checkPatience time.Duration
 }
@@ -171,7 +174,10 @@ func (q *queue) add(shard int, p page) {
 		w.repeating = p.handled.readings[0].exceeds(w.beyond)
 		p.handled.leaveOut(&p)
 	}
-	w.runs, w.end = append(w.runs, p.runs...), p.end
+	inherited := len(w.runs) > 0 && len(p.runs) > 0 && w.runs[len(w.runs)-1].first > p.runs[0].first
+	if w.runs, w.end = append(w.runs, p.runs...), p.end; inherited {
+		slices.SortFunc(w.runs, bySlot)
+	}
 	claims := p.claims
 	for _, c := range claims {
 		if older := q.checking[c.did]; older != nil && older.handle == c.handle && older.wasVerified {
@@ -181,7 +187,10 @@ func (q *queue) add(shard int, p page) {
 	for _, r := range p.runs {
 		w.held += r.size
 		q.unacked += r.left
-		if r.identity {
+		if older := q.checking[r.did]; r.identity && older != nil {
+			if len(claims) > 0 && claims[0].unverified == r && older.unverified != nil {
+				claims[0].unchanged = claims[0].unchanged && older.unchanged // The app has yet to hear of the last change.
+			}
 			// Each tells the whole state, so an older one must not come after it.
 			q.decideLocked(r.did, nil)
 		}
@@ -302,8 +311,9 @@ func (q *queue) sendLocked(r *run, c *client, now time.Time) {
 func (q *queue) unackedLocked(id uint64) (*run, uint64) {
 	shards := uint64(len(q.windows))
 	runs, slot := q.windows[id%shards].runs, id/shards
-	if next, _ := slices.BinarySearchFunc(runs, slot+1, func(r *run, slot uint64) int { return cmp.Compare(r.first, slot) }); next > 0 {
-		r := runs[next-1]
+	next, _ := slices.BinarySearchFunc(runs, slot+1, func(r *run, slot uint64) int { return cmp.Compare(r.first, slot) })
+	for at := next - 1; at >= 0 && runs[at].at == runs[next-1].at && runs[at].did == runs[next-1].did; at-- { // An inherited repeat can have a run's slots.
+		r := runs[at]
 		if i := slot - r.first; r.client != nil && i < uint64(len(r.events)) && r.events[i] != nil {
 			return r, i
 		}
@@ -370,7 +380,7 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 		}
 		if len(due) > 0 {
 			w.runs = slices.DeleteFunc(w.runs, isDone)
-			slices.SortFunc(w.runs, func(a, b *run) int { return cmp.Compare(a.first, b.first) })
+			slices.SortFunc(w.runs, bySlot)
 		}
 		q.makeRoomLocked(w)
 		q.due = q.due || q.deferredDueLocked(w)

@@ -114,7 +114,7 @@ func (r *renderer) identity(out *page, part *changelog.Part, base uint64) {
 		c := &uncheckedHandle{did: part.DID, wasVerified: wasVerified, handle: handle, verified: event(slotVerified, handle)}
 		c.verified.state, c.verified.group = undecided, base+slotVerified
 		if part.Kind == app.Identity { // It has no other news, so the app keeps its handle meanwhile.
-			unverified.state, c.unverified = undecided, unverified
+			unverified.state, c.unverified, c.unchanged = undecided, unverified, part.SameHandle
 		}
 		out.claims = append(out.claims, c)
 	}

@@ -2,6 +2,7 @@ package tap
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,11 +46,12 @@ func (o *openRequests) repos(except uint64) (dids []string) {
 			dids = append(dids, r.did)
 		}
 	}
-	return dids
+	slices.Sort(dids)
+	return slices.Compact(dids)
 }
 
-// stoppedNode stands for the poster of a request that another node has given up.
-const stoppedNode = 0
+// Posters' IDs are odd. stoppedNode stands for that of a request which another node has given up.
+const stoppedNode, nobody = 0, 2
 
 type openQuestion struct {
 	Poster uint64 // who asks
@@ -64,18 +66,19 @@ func (o *openRequests) serve(_ context.Context, q openQuestion) ([]string, error
 	return o.repos(q.Poster), nil
 }
 
-// endRequests gives a stopping node's posters a little time, and leaves what is still open to the other nodes.
+// endRequests gives a stopping node's posters a little time, and leaves to the other nodes what is still open, or has been left to it.
 func (s *Service) endRequests(posters *sync.WaitGroup) {
-	defer s.requests.cancel()
-	late := time.AfterFunc(drainPatience, func() {
+	handOn := sync.OnceFunc(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), lookPatience)
 		defer cancel()
-		s.openRepos(ctx, openQuestion{GivenUp: s.requests.repos(stoppedNode)})
+		if open := s.requests.repos(nobody); len(open) > 0 {
+			s.openRepos(ctx, openQuestion{GivenUp: open})
+		}
 		s.requests.cancel()
 	})
-	if posters.Wait(); !late.Stop() {
-		<-s.requests.ctx.Done()
-	}
+	defer time.AfterFunc(drainPatience, handOn).Stop()
+	posters.Wait()
+	handOn()
 }
 
 // term is a row of hubs on this node, with no other between them.

@@ -28,6 +28,7 @@ type uncheckedHandle struct {
 	// Either is nil if it has been sent already.
 	verified, unverified *run
 	wasVerified          bool // at its last check
+	unchanged            bool // The app has this handle's last verdict.
 	loose                bool
 	since, failingSince  time.Time
 }
@@ -48,8 +49,16 @@ func (q *queue) beginCheckLocked(c *uncheckedHandle) {
 	if c.run().urgent {
 		list, most = liveChecks, mostUnchecked
 	}
-	if q.checking[c.did], c.since = c, q.now(); len(q.checking) > most {
-		q.decideLocked(c.did, c.unverified)
+	if c.since = q.now(); q.waited[c.did].handle == c.handle {
+		c.since = q.waited[c.did].since
+		delete(q.waited, c.did)
+	}
+	if q.checking[c.did] = c; len(q.checking) > most {
+		if c.unchanged {
+			q.decideLocked(c.did, nil)
+		} else {
+			q.decideLocked(c.did, c.unverified)
+		}
 		return
 	} else if q.windows[c.run().shard].held > q.windowBytes/2 && c.unverified == nil {
 		q.loosenLocked(c) // No record may wait for it.
@@ -152,34 +161,49 @@ func (q *queue) loosenLocked(c *uncheckedHandle) {
 	if c.wasVerified && c.unverified != nil {
 		meanwhile, later = later, meanwhile
 	}
-	if *meanwhile != nil {
+	if *meanwhile != nil && !c.unchanged {
 		q.enterLocked(*meanwhile)
+		*meanwhile = nil
 	}
-	kept := **later
-	q.unacked -= kept.left
-	q.setLocked(*later, done)
-	*meanwhile, *later, c.loose = nil, &kept, true
+	for _, r := range []**run{meanwhile, later} {
+		if *r != nil {
+			kept := **r
+			q.unacked -= kept.left
+			q.setLocked(*r, done)
+			*r = &kept
+		}
+	}
+	c.loose = true
 }
 
 // returnLocked enters a run that is not in its window.
 func (q *queue) returnLocked(r *run) {
 	w := &q.windows[r.shard]
 	at, _ := slices.BinarySearchFunc(w.runs, r.first+1, func(r *run, slot uint64) int { return cmp.Compare(r.first, slot) })
+	if r.resume = min(r.resume, w.end); at < len(w.runs) { // It may be from before an erasure, which numbers the items anew.
+		r.resume = min(r.resume, w.runs[at].resume)
+	}
 	w.runs, w.held, q.unacked = slices.Insert(w.runs, at, r), w.held+r.size, q.unacked+r.left
 	q.enterLocked(r)
 }
 
-// inheritChecks takes the loose checks of a queue that has stopped.
+// inheritChecks takes the loose checks of a queue that has stopped. The others are read again, and their waits go on.
 func (q *queue) inheritChecks(from *queue) {
 	from.mu.Lock()
 	defer from.mu.Unlock()
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.waited = map[string]uncheckedHandle{}
+	for did, c := range from.waited {
+		if q.now().Sub(c.since) < 2*checkPatience {
+			q.waited[did] = c
+		}
+	}
 	for did, c := range from.checking {
 		if c.loose {
 			q.checking[did] = c
 		} else {
-			*c = uncheckedHandle{}
+			q.waited[did], *c = uncheckedHandle{handle: c.handle, since: c.since}, uncheckedHandle{}
 		}
 	}
 	q.checks, q.postponed, from.checking = from.checks, from.postponed, nil

@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/handles"
 )
 
@@ -86,4 +90,51 @@ func TestAHandleWithoutAnAnswerKeepsItsLastVerdictAndDoesNotHoldTheLog(t *testin
 		require.Equal(t, want[1], r.drain()[0].Identity.Handle)
 		require.Zero(t, r.queue.unacked+r.queue.windows[0].held)
 	}
+}
+
+func TestAnUnchangedHandleWithoutAnAnswerIsNotCalledInvalid(t *testing.T) {
+	const handle = "a.example.com"
+	for _, changedBefore := range []bool{false, true} {
+		r := newRig(t, 1)
+		change := app.Change{Kind: app.Identity, DID: alice, Since: 2, Rev: 2, Active: true, Handle: handle}
+		if changedBefore {
+			r.append(0, change)
+		}
+		r.shard.Update(func(u changelog.Update, _ *changelog.Consumers) {
+			change.Ops = slices.Values([]atp.Op{})
+			draft, err := changelog.NewDraft(&change, nil)
+			require.NoError(t, err)
+			draft.SameHandle()
+			draft.Append(u, new(actor.InLog))
+		})
+		r.append(0, app.Change{Kind: app.Identity, DID: "did:web:other.test"})
+		require.Len(t, r.drain(), 1)
+		r.now = r.now.Add(checkPatience)
+		if r.queue.sweep(time.Time{}); changedBefore {
+			require.Equal(t, handles.None, r.drain()[0].Identity.Handle)
+		}
+		require.Empty(t, r.drain())
+		saved, _ := r.queue.sweep(time.Time{})
+		require.Equal(t, r.ends, saved)
+		r.queue.decide(r.claims[len(r.claims)-1], true)
+		require.Equal(t, handle, r.drain()[0].Identity.Handle)
+		require.Zero(t, r.queue.unacked+r.queue.windows[0].held)
+	}
+}
+
+func TestARunOfErasuresDoesNotProlongAHandlesHoldOnTheLog(t *testing.T) {
+	r := newRig(t, 1)
+	r.append(0, app.Change{Kind: app.Identity, DID: alice, Since: 2, Rev: 2, Handle: "a.example.com"})
+	var saved []uint64
+	for range 4 {
+		r.drain()
+		r.now = r.now.Add(checkPatience / 3)
+		r.queue.sweep(time.Time{})
+		r.drain()
+		saved, _ = r.queue.sweep(time.Time{})
+		stopped := r.queue
+		r.restart(saved)
+		r.queue.inheritChecks(stopped)
+	}
+	require.Equal(t, r.ends, saved)
 }
