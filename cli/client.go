@@ -49,6 +49,8 @@ func (c client) open(ctx context.Context, method, path string, in any) (io.ReadC
 		err = refusal{err}
 	} else if name == server.NotBackedUp {
 		err = notBackedUp{err}
+	} else if resp.StatusCode == http.StatusServiceUnavailable {
+		err = unavailable{err}
 	}
 	return nil, err
 }
@@ -64,6 +66,9 @@ type refusal struct{ error }
 
 // notBackedUp is the error of an order that is in force. So the rest of a long list must still be sent.
 type notBackedUp struct{ error }
+
+// unavailable is the error of a request that may work if it is made again.
+type unavailable struct{ error }
 
 // call is open for a quick request. The reply is decoded into out, unless that is nil.
 func (c client) call(ctx context.Context, method, path string, in, out any) error {

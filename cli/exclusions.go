@@ -10,6 +10,8 @@ import (
 	"net/url"
 	"slices"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/hosts"
@@ -41,8 +43,8 @@ func (c *client) exclusions(ctx context.Context) (query.Exclusions, error) {
 
 func (c *client) exclusionPages(ctx context.Context, path string) (all query.Exclusions, err error) {
 	for cursor, more := "", true; more; more = cursor != "" {
-		var page query.ExclusionsPage
-		if err := c.call(ctx, http.MethodGet, path+url.QueryEscape(cursor), nil, &page); err != nil {
+		page, err := c.exclusionPage(ctx, path+url.QueryEscape(cursor))
+		if err != nil {
 			return all, err
 		}
 		for i, list := range listsOf(&all) {
@@ -51,6 +53,17 @@ func (c *client) exclusionPages(ctx context.Context, path string) (all query.Exc
 		all.Orders, cursor = append(all.Orders, page.Orders...), page.Cursor
 	}
 	return all, nil
+}
+
+// exclusionPage needs every shard within one request's time. So it asks again if one is busy or changes its leader.
+func (c *client) exclusionPage(ctx context.Context, path string) (query.ExclusionsPage, error) {
+	const tries = 4
+	return backoff.Retry(ctx, func() (page query.ExclusionsPage, err error) {
+		if err = c.call(ctx, http.MethodGet, path, nil, &page); !errors.As(err, new(unavailable)) && !errors.Is(err, context.DeadlineExceeded) {
+			err = backoff.Permanent(err)
+		}
+		return page, err
+	}, backoff.WithMaxTries(tries))
 }
 
 // Run prints nothing unless it has the whole list, so that a failure leaves no file that looks complete.

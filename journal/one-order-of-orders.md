@@ -38,4 +38,4 @@ If the store hangs, the orders of a leader that has yet to read it take effect 5
 
 ## Left
 
-Liftings from before the raise left no trace, so a new or changed list can still undo them. Up to version 5 all the old guards stay, with their bugs.
+Liftings from before the raise left no trace, so a list can still undo them if it is imported, or if a node that never had the former list is the first to start with a changed one. Up to version 5 all the old guards stay, with their bugs.

@@ -38,7 +38,7 @@ type Recovered struct {
 	Witness bool `json:"witness,omitempty"`
 	// Lacks says what the refill could not get back, until the operator accepts that.
 	Lacks string `json:"lacks,omitempty"`
-	// Accepted is set from then on, until it is all back. It needs [version.Sixth].
+	// Accepted is set from then on, until it is all back. A program from before [version.Sixth] ignores it.
 	Accepted bool `json:"accepted,omitempty"`
 }
 

@@ -153,9 +153,11 @@ func (c *Cluster) EndRestore(ctx context.Context, rewound time.Duration) error {
 		}
 	}
 	r := c.cfg.Restore
-	end := change{Kind: changeRestored, Rewound: rewound, HasList: r.HasList || r.Present != "", Origin: r.Origin, Present: r.Present}
-	if r.Version >= version.Sixth {
-		end.Recovered = r.Short
+	end := change{Kind: changeRestored, Rewound: rewound, HasList: r.HasList || r.Present != "", Origin: r.Origin, Present: r.Present, Recovered: r.Short}
+	for shard := range end.Recovered {
+		if r.Version < version.Sixth { // An older program could not end such a refill.
+			end.Recovered[shard] = Recovered{Accepted: true}
+		}
 	}
 	_, err := c.request(ctx, end)
 	return err

@@ -2,15 +2,15 @@ package engine
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
-	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 func (w *world) excluded() query.Exclusions {
@@ -121,8 +121,14 @@ func TestAChangedListUndoesNoLiftingFromBeforeOrdersHadPlaces(t *testing.T) {
 	w.start(func(c *Config) { c.Exclusions.Untracked = lifted })
 	require.NoError(t, w.node.Track(t.Context(), lifted))
 	w.start(func(c *Config) { c.Exclusions.Blocked = []string{w.net.Repo(1).DID()} })
-	untracked := w.excluded().Untracked
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, untracked) })
+	require.Equal(t, query.Exclusions{Blocked: w.cfg.Exclusions.Blocked}, w.excluded())
+
+	w.start(func(c *Config) { c.Versions = version.Program() })
+	_, err := w.node.Cluster().RaiseVersion(t.Context())
+	require.NoError(t, err)
+	added := []string{w.net.Repo(2).DID()}
+	w.start(func(c *Config) { c.Exclusions.Untracked = slices.Concat(lifted, added) })
+	require.Equal(t, query.Exclusions{Blocked: w.cfg.Exclusions.Blocked, Untracked: added}, w.excluded())
 }
 
 func TestARestoreRefusesAnExportThatIsOlderThanItsBackup(t *testing.T) {
@@ -134,5 +140,5 @@ func TestARestoreRefusesAnExportThatIsOlderThanItsBackup(t *testing.T) {
 	var file bytes.Buffer
 	require.NoError(t, w.node.Backups().Write(ctx, &file, nil))
 	err := Restore(ctx, Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file, Exclusions: stale, DemandsExclusions: true})
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
+	require.ErrorContains(t, err, "older than the backup")
 }

@@ -91,7 +91,10 @@ func (f *refills) accept(ctx context.Context) error {
 		if r.Closed {
 			return fmt.Errorf("%w: shard %d is still being recovered: finish that first", cluster.ErrRefused, s)
 		}
-		ended[s] = cluster.Recovered{At: r.At, Accepted: f.n.cluster.ActiveVersion() >= version.Sixth}
+		ended[s] = cluster.Recovered{At: r.At, Accepted: true}
+	}
+	if len(ended) > 0 && f.n.cluster.ActiveVersion() < version.Sixth && !f.n.cluster.AllKnowSixth(ctx) {
+		return fmt.Errorf("%w: some node's program is too old to mark the answers that lack repos: upgrade it first", cluster.ErrRefused)
 	}
 	return f.n.cluster.EndRecovery(ctx, ended)
 }

@@ -55,10 +55,25 @@ func (cfg *Config) restoreList(ctx context.Context, from *backup.Restoring) (*re
 func (l *restoreList) checkLoaded(ctx context.Context, loaded settings.Loaded) error {
 	for {
 		err := l.check(func(like []orders.Order) (orders.Set, error) { return loaded.Known(ctx, like) })
+		if err == nil {
+			err = l.checkAge(ctx, loaded)
+		}
 		if !errors.Is(err, peer.ErrUnreachable) || !syncx.Sleep(ctx, time.Second) {
 			return err
 		}
 	}
+}
+
+// checkAge refuses an export from before the backup as the latest list. Lines that have no place may have been added to it since.
+func (l *restoreList) checkAge(ctx context.Context, loaded settings.Loaded) error {
+	if l.unanswered == nil || len(l.given.Orders) == 0 || l.given.Len() > len(l.given.Orders) {
+		return nil
+	}
+	last, err := loaded.LastPlace(ctx)
+	if err != nil || slices.ContainsFunc(l.given.Orders, func(o orders.Order) bool { return o.Place >= last }) {
+		return err
+	}
+	return fmt.Errorf("the list is older than the backup, which has an order of %s, and %w", last, l.unanswered)
 }
 
 // check judges the given lines that have no place, by the kept orders and those that inBackup returns.

@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/memory"
@@ -30,8 +29,7 @@ const (
 type requestKey struct{}
 
 type request struct {
-	noted atomic.Bool
-	gaps  atomic.Uint32
+	gapNotes
 
 	// The rest is guarded by the lock of turns.
 	stranger                bool

@@ -80,7 +80,7 @@ func (q *Service) ListReposByCollection(ctx context.Context, collection, cursor 
 		}
 	}
 	if err == nil {
-		requestOf(ctx).note(q.Gaps()) // The search itself may have found a repo damaged.
+		notesOf(ctx).note(q.Gaps()) // The search itself may have found a repo damaged.
 	}
 	return dids, cursor, err
 }

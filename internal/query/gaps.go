@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
@@ -13,7 +14,7 @@ import (
 type Gaps uint32
 
 const (
-	gapUnloaded    Gaps = 1 << iota // repos wait for their first load
+	gapUnloaded    Gaps = 1 << iota // repos wait for their first load, or to be listed
 	gapCollections                  // a change of collections is under way
 	gapParked                       // repos are damaged, or held back by an app's failure
 	gapLoss                         // the operator has accepted a loss
@@ -61,6 +62,8 @@ func (c *census) expired() bool {
 
 // censuses lets a node's requests share the latest.
 type censuses struct {
+	listedUntil atomic.Pointer[time.Time]
+
 	mu     sync.Mutex
 	latest *census
 }
@@ -103,6 +106,8 @@ func (q *Service) readGaps() (gaps Gaps, kept Kept) {
 	}
 	if repos.Pending+repos.Failing > 0 || repos.Known == 0 && shards[0].Header.Scope != store.ChosenRepos {
 		gaps |= gapUnloaded
+	} else {
+		gaps |= q.unlisted(ctx)
 	}
 	if repos.Parked > 0 {
 		gaps |= gapParked
@@ -113,12 +118,28 @@ func (q *Service) readGaps() (gaps Gaps, kept Kept) {
 	return gaps, kept
 }
 
+// listingsRest keeps the question about listings, which visits every host, to a hundredth of the time.
+const listingsRest, longestListingsRest = 100, 10 * time.Second
+
+func (q *Service) unlisted(ctx context.Context) Gaps {
+	listedUntil, began := &q.calls.censuses.listedUntil, time.Now()
+	if until := listedUntil.Load(); q.cfg.Listing == nil || until != nil && began.Before(*until) {
+		return 0
+	} else if listing, err := q.cfg.Listing(ctx); err != nil {
+		return gapUnknown
+	} else if listing {
+		return gapUnloaded
+	}
+	listedUntil.Store(new(time.Now().Add(min(listingsRest*time.Since(began), longestListingsRest))))
+	return 0
+}
+
 // Gaps returns those of the mirror as it is now.
 func (q *Service) Gaps() Gaps { return q.censusAfter(time.Now()).gaps }
 
 // noteGaps comes before each read of many repos. It does its work once for a request.
 func (q *Service) noteGaps(ctx context.Context) {
-	r := requestOf(ctx)
+	r := notesOf(ctx)
 	if r == nil || r.noted.Swap(true) {
 		return
 	}
@@ -134,15 +155,36 @@ func (q *Service) noteGaps(ctx context.Context) {
 	r.note(gaps)
 }
 
-func (r *request) note(gaps Gaps) {
+// gapNotes has the gaps of one request's reads.
+type gapNotes struct {
+	noted atomic.Bool
+	gaps  atomic.Uint32
+}
+
+type gapNotesKey struct{}
+
+// NotingGaps is for the reads of a request that may not come to ForRequest.
+func NotingGaps(ctx context.Context) context.Context {
+	return context.WithValue(ctx, gapNotesKey{}, new(gapNotes))
+}
+
+func notesOf(ctx context.Context) *gapNotes {
+	if r := requestOf(ctx); r != nil {
+		return &r.gapNotes
+	}
+	notes, _ := ctx.Value(gapNotesKey{}).(*gapNotes)
+	return notes
+}
+
+func (r *gapNotes) note(gaps Gaps) {
 	if r != nil {
 		r.gaps.Or(uint32(gaps))
 	}
 }
 
-// GapsOf returns those of the reads that were made with a context from ForRequest.
+// GapsOf returns those of the reads that were made with a context from ForRequest or NotingGaps.
 func GapsOf(ctx context.Context) Gaps {
-	if r := requestOf(ctx); r != nil {
+	if r := notesOf(ctx); r != nil {
 		return Gaps(r.gaps.Load())
 	}
 	return 0

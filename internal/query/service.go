@@ -40,6 +40,8 @@ type Config struct {
 	Positions Positions
 	// Identities returns a shard's identities in memory.
 	Identities func(shard int) *identitycache.Cache
+	// Listing reports whether a first listing, which may name more repos, is under way.
+	Listing func(context.Context) (bool, error)
 	// Date decides what expiring counters still count.
 	Date func() time.Time
 }

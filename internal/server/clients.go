@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/export"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/tap"
 )
 
@@ -38,7 +40,8 @@ func budgeted(open func() *memory.Claim, next http.Handler) http.Handler {
 		c.spared = r.URL.Path == backupPath || r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, export.Path)
 		defer c.claim.Close()
 		defer c.extendWrite() // for what is still buffered when the handler returns
-		r = r.WithContext(memory.WithClaim(r.Context(), c.claim))
+		r = r.WithContext(query.NotingGaps(memory.WithClaim(r.Context(), c.claim)))
+		c.reads = r.Context()
 		if r.Body != http.NoBody {
 			c.extendRead() // The http package reads what a handler leaves of a body.
 			r.Body = clientBody{r.Body, c}
@@ -60,6 +63,8 @@ type client struct {
 	http.ResponseWriter
 	control *http.ResponseController
 	claim   *memory.Claim
+	// reads is the context of the request, until its header is written.
+	reads context.Context
 	// spared keeps a short stall from ending hours of work, whoever waits for memory.
 	spared bool
 	// ownDeadline is set once the handler has set a write deadline, or taken the connection.
@@ -85,7 +90,25 @@ func (c *client) await(setDeadline func(time.Time) error, transfer func()) {
 	transfer()
 }
 
+// markPartial is for the routes that are no [httpjson.Handler].
+func (c *client) markPartial() {
+	if c.reads == nil {
+		return
+	} else if gaps := query.GapsOf(c.reads); gaps != 0 {
+		c.Header().Set(httpjson.PartialHeader, gaps.String())
+	}
+	c.reads = nil
+}
+
+func (c *client) WriteHeader(code int) {
+	if code >= http.StatusOK {
+		c.markPartial()
+	}
+	c.ResponseWriter.WriteHeader(code)
+}
+
 func (c *client) Write(p []byte) (written int, err error) {
+	c.markPartial()
 	c.claim.Add(int64(len(p)))
 	defer c.claim.Add(-int64(len(p)))
 	for first := true; first || err == nil && written < len(p); first = false {
@@ -98,6 +121,7 @@ func (c *client) Write(p []byte) (written int, err error) {
 }
 
 func (c *client) FlushError() (err error) {
+	c.markPartial()
 	c.extendWrite()
 	c.await(c.control.SetWriteDeadline, func() { err = c.control.Flush() })
 	return err

@@ -60,7 +60,7 @@ func (s *Service) TakeLists(ctx context.Context) error {
 		if err := s.cfg.WaitWhile(ctx, s.cfg.Cluster.AwaitsList); err != nil {
 			return err
 		}
-		return s.excludeOnce(ctx, s.cfg.Exclusions, anyStart)
+		return s.takeOwnList(ctx, anyStart)
 	} else if err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func (s *Service) TakeLists(ctx context.Context) error {
 		return err
 	} else if err := s.cfg.Cluster.ListTaken(ctx); err != nil {
 		return err
-	} else if err := s.excludeOnce(ctx, s.cfg.Exclusions, startAfterRestore); err != nil {
+	} else if err := s.takeOwnList(ctx, startAfterRestore); err != nil {
 		return err
 	}
 	return s.cfg.FS.Remove(path)

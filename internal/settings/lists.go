@@ -109,7 +109,11 @@ func (s *Service) excludeUnlessEverywhere(ctx context.Context, list query.Exclus
 
 // exclude refuses a list that contradicts liftings, unless the mirror had taken it before them. The rest of it then holds.
 func (s *Service) exclude(ctx context.Context, list query.Exclusions) error {
-	refusal := s.cfg.Exclude(ctx, list)
+	news, err := s.withoutFormerLines(ctx, list)
+	if err != nil {
+		return err
+	}
+	refusal := s.cfg.Exclude(ctx, news)
 	if !errors.Is(refusal, orders.ErrLifted) {
 		return refusal
 	}

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -15,6 +16,7 @@ import (
 // Loaded reads the orders in the shards that a restore has loaded, which have no leaders yet.
 type Loaded struct {
 	call *rpc.NodeMethod[[]orders.Order, []orders.Order]
+	last *rpc.NodeMethod[none, orders.Place]
 }
 
 // RegisterLoaded is for a node that restores, and so has no Service.
@@ -28,7 +30,26 @@ func RegisterLoaded(c *cluster.Cluster, db *pebble.DB) Loaded {
 			all = append(all, known...)
 		}
 		return all, nil
+	}), rpc.RegisterNode(c.Calls(), "orders.last", func(context.Context, none) (last orders.Place, _ error) {
+		for shard := range c.Shards() {
+			all, err := store.View{Shard: store.Shard(shard), Reader: db}.Orders(orders.Erasure)
+			if err != nil {
+				return 0, err
+			}
+			for _, o := range all {
+				last = max(last, o.Place)
+			}
+		}
+		return last, nil
 	})}
+}
+
+// LastPlace returns that of the latest order.
+func (l Loaded) LastPlace(ctx context.Context) (last orders.Place, err error) {
+	for _, result := range l.last.CallNodes(ctx, none{}) {
+		last, err = max(last, result.Resp), cmp.Or(err, result.Err)
+	}
+	return last, err
 }
 
 // Known is [Service.Known].

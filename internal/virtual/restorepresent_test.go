@@ -14,11 +14,13 @@ import (
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/export"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/sim"
 )
 
 var restoreStories = []func(*archived){
 	mixedScopes, mixedApps, mixedConsumers, exportDuringTheBackup, backupOfAnAcceptedLoss, salvageOfAnAcceptedLoss, salvageDuringARefill,
+	acceptedLossBeforeTheRaise, salvageWithoutAShard,
 }
 
 func TestARestoreKeepsWhatTheMirrorLastKnew(t *testing.T) {
@@ -103,11 +105,16 @@ func exportDuringTheBackup(a *archived) {
 	require.Equal(a.t, []string{"export-POSTGRES"}, a.consumerNames())
 }
 
-// recoverWithoutAHost returns the count of records from before.
-func (a *archived) recoverWithoutAHost() int64 {
+// loadAndLoseAHost returns the count of records.
+func (a *archived) loadAndLoseAHost() int64 {
 	a.foundAndLoad()
 	want := a.firstCount(time.Second)
 	require.NoError(a.t, a.world.Inject(sim.Fault{Kind: "host-down", Name: "last", Host: strconv.Itoa(a.world.Repo(0).State().Host)}))
+	return want
+}
+
+func (a *archived) recoverWithoutAHost() int64 {
+	want := a.loadAndLoseAHost()
 	order := a.loseShardOf(0, "")
 	_, err := a.nodes[0].Recover(a.ctx, order)
 	require.NoError(a.t, err)
@@ -128,6 +135,27 @@ func backupOfAnAcceptedLoss(a *archived) {
 	a.save()
 	a.killAll()
 	a.found(folder)
+	a.requireLossUntilMended(want)
+}
+
+func acceptedLossBeforeTheRaise(a *archived) {
+	a.cfg.Versions = version.Range{Oldest: version.First, Newest: version.PacksInColumns}
+	want := a.recoverWithoutAHost()
+	a.cfg.Versions = version.Program()
+	a.restartWith(func(c *engine.Config) { c.Versions = a.cfg.Versions })
+	acceptPartial(a)
+	a.save()
+	a.killAll()
+	a.found(folder)
+	require.Less(a.t, a.nodes[0].Cluster().ActiveVersion(), version.Sixth)
+	a.requireLossUntilMended(want)
+}
+
+func salvageWithoutAShard(a *archived) {
+	want := a.loadAndLoseAHost()
+	a.loseShardOf(0, "")
+	a.cfg.Exclusions.Erased = []string{}
+	a.salvageAndRestore()
 	a.requireLossUntilMended(want)
 }
 
