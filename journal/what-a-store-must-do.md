@@ -10,6 +10,8 @@ Now a store must only give back an object that it has confirmed, and list it wit
 - **Write, wait until your own object is listed, and then look** needs nothing of the store but that listings show objects in the order of their arrival. Exports and salvages use it. Two exports may refuse each other, and a salvage may write several manifests.
 - Dating a salvage's parts in the future would have protected them from older versions' sweeps too. But the dates of erasures rest on those IDs.
 
+`virtual.TestUnreliableStoreSeeds` runs backups, salvages, orders and the schedule together, on a store that drops writes, loses replies, and lands or repeats writes up to 20 s late.
+
 ## Checksums
 
 Other stores than Amazon's get `Content-MD5`, which is the only sum that all are documented to check. `BenchmarkPut`, one upload at a time over HTTPS on loopback, in turn, on a busy machine:
@@ -23,4 +25,4 @@ A node has up to twelve pieces on their way, so the cost is about 2.5 s of CPU f
 
 ## Not done
 
-The requests were made to fit what is known of Google's store, R2 and B2, but were neither run there nor read line by line against their documents. K109 is open: nothing reads a stored record again before a restore does.
+The requests were made to fit what is known of Google's store, R2 and B2, but were neither run there nor read line by line against their documents.

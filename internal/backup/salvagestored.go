@@ -49,8 +49,10 @@ func StoreSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (_
 			}
 			return Describe(a, newest.Manifest), taken, sum.loss, a.CheckParts(ctx, newest.Manifest)
 		}
-		sum.ID = max(archive.IDAt(time.Now()), newest.ID.Next()).Scattered()
-		if err := a.CheckParts(ctx, sum.Manifest); err != nil {
+		sum.Previous = newest.ID
+		if sum.ID, err = a.Reserve(ctx, max(archive.IDAt(time.Now()), newest.ID.Next())); err != nil {
+			return Saved{}, nil, Loss{}, err
+		} else if err := a.CheckParts(ctx, sum.Manifest); err != nil {
 			return Saved{}, nil, Loss{}, err
 		} else if err := a.Finish(ctx, sum.Manifest); err != nil {
 			return Saved{}, nil, Loss{}, err

@@ -138,7 +138,10 @@ func finishLast(ctx context.Context, a *archive.Archive, m *archive.Manifest) er
 	if err != nil || newest.ID <= m.ID || newest.Loss == nil || newest.Cluster != m.Cluster {
 		return err
 	}
-	m.ID = newest.ID.Next()
+	m.Previous = newest.ID
+	if m.ID, err = a.Reserve(ctx, newest.ID.Next()); err != nil {
+		return err
+	}
 	return a.Finish(ctx, m)
 }
 
@@ -163,7 +166,7 @@ func (s *Source) uploadAll(ctx context.Context, a *archive.Archive, newest *arch
 	if err != nil {
 		return nil, err
 	}
-	m := &archive.Manifest{Begun: begun, Origin: s.cluster.Origin(), Apps: s.apps, Rewound: s.cluster.Rewound(), Shards: make([]archive.Chain, s.cluster.Shards())}
+	m := &archive.Manifest{Begun: begun, Previous: newest.ID, Origin: s.cluster.Origin(), Apps: s.apps, Rewound: s.cluster.Rewound(), Shards: make([]archive.Chain, s.cluster.Shards())}
 	acked, heardAt := s.acked.CallWithin(ctx, struct{}{}, ackedWait), time.Now()
 	errs := make([]error, len(m.Shards))
 	var wg sync.WaitGroup

@@ -22,6 +22,8 @@ const (
 	shardsAtOnce = 3
 	// unwantedAfter is how long an upload goes on while nobody waits for it. So a change of the first shard's leader costs no other shard its work.
 	unwantedAfter = 20 * time.Second
+	// A base is read through by each daily backup, and by every backup if it is small.
+	checkedEvery, alwaysChecked = 20 * time.Hour, 16 << 20
 )
 
 type uploadRequest struct {
@@ -119,7 +121,11 @@ func (s *Source) upload(ctx context.Context, shard int, req uploadRequest) (arch
 }
 
 func (s *Source) uploadPart(ctx context.Context, a *archive.Archive, shard int, req uploadRequest) (_ archive.Chain, err error) {
+	checked := req.Begun.Began
 	if req.Base != nil {
+		if checked, err = checkBase(ctx, a, req.Base, checked); err != nil {
+			return nil, err
+		}
 		last := readParts(ctx, a, req.Base[len(req.Base)-1:])
 		req.Dump.Note, err = noteOf(last[0], shard)
 		if last.close(); err != nil {
@@ -145,9 +151,23 @@ func (s *Source) uploadPart(ctx context.Context, a *archive.Archive, shard int, 
 	}
 	chain := append(slices.Clip(req.Base), archive.Part{
 		Dir: archive.NewDir(shard, req.Begun.ID), Began: req.Begun.Began, Erased: s.erasureOf(header, header.Erasures),
-		Mark: req.Dump.Mark, Applied: now.Applied(), DataFormat: s.describe().DataFormat, Short: short,
+		Mark: req.Dump.Mark, Applied: now.Applied(), DataFormat: s.describe().DataFormat, Short: short, Checked: checked,
 	})
 	return chain, writePart(ctx, a, chain, now, stream)
+}
+
+// checkBase reads a chain through, since its damage would spoil each backup that builds on it. It returns the time of its last reading.
+func checkBase(ctx context.Context, a *archive.Archive, base archive.Chain, now time.Time) (time.Time, error) {
+	var size int64
+	for _, p := range base {
+		size += p.Bytes()
+	}
+	if last := base.Last().Checked; size > alwaysChecked && now.Sub(last).Abs() < checkedEvery {
+		return last, nil
+	}
+	all := readParts(ctx, a, base)
+	defer all.close()
+	return now, all.each((*archive.PartReader).Check)
 }
 
 // writePart stores a dump as a chain's last part, without the small rows that the earlier ones have. rest is what now reads from.

@@ -17,7 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup/archive"
 )
 
-var writerStories = []func(*archived){backupOvertakesSalvage, salvageOvertakesBackup, salvagesEndTogether, deletedBackupStaysDeleted, erasureDuringTheFirstBackup, versionsOutlastTheirObjects}
+var writerStories = []func(*archived){backupOvertakesSalvage, salvageOvertakesBackup, salvagesEndTogether, deletedBackupStaysDeleted, erasureDuringTheFirstBackup, versionsOutlastTheirObjects, flippedRecordInTheBase}
 
 func TestWritersOfOneBucket(t *testing.T) { playSeeds(t, "TestWritersChild", len(writerStories)) }
 
@@ -141,4 +141,17 @@ func versionsOutlastTheirObjects(a *archived) {
 	require.Contains(a.t, a.status().SweepError, "denied")
 	a.bucket.Before(nil)
 	a.within(time.Minute, "leaving the backups", func() bool { return a.eraseAndAsk().Gone })
+}
+
+func flippedRecordInTheBase(a *archived) {
+	a.found("")
+	a.commit(0, time.Minute)
+	a.save()
+	time.Sleep(time.Second)
+	large := a.keys("shards/0000/")[1]
+	data := a.object(large)
+	data[len(data)/2] ^= 1
+	require.NoError(a.t, a.bucket.Put(a.ctx, large, bytes.NewReader(data)))
+	require.Equal(a.t, 1, a.save().WholeShards)
+	require.NoError(a.t, a.verify(folder))
 }

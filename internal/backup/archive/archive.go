@@ -5,6 +5,7 @@
 //	shards/N/ID.TRY/large-0000000
 //	shards/N/ID.TRY/done.json       the part's description, so that an interrupted backup can go on
 //	begun.json                      the latest backup that was begun
+//	reserved/ID.TRY                 a wish for the ID of a manifest that has no parts of its own
 //	clusters/ORDER-ORIGIN-ID.json   the mirror's clusters, from restore to restore; only the last may write
 //	heartbeat.json                  when the last of them was running, if it keeps a schedule
 //	restored/ORDER-ORIGIN-ID.json   the heartbeat that a restored cluster first found

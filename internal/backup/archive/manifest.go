@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -31,9 +30,6 @@ func IDAt(t time.Time) ID { return ID(t.UTC().Format(idLayout)) }
 
 // Next returns a higher one.
 func (id ID) Next() ID { return IDAt(id.Time().Add(time.Millisecond)) }
-
-// Scattered returns one of the next thousand, so that writers who choose together hardly ever choose the same.
-func (id ID) Scattered() ID { return IDAt(id.Time().Add(rand.N(time.Second))) }
 
 // Time is zero if it is no ID.
 func (id ID) Time() time.Time {
@@ -71,6 +67,8 @@ type Manifest struct {
 	Ended   time.Time     `json:"ended"`
 	Apps    []string      `json:"apps,omitempty"`
 	Rewound time.Duration `json:"rewound,omitempty"`
+	// Previous is the newest backup that its writer knew of.
+	Previous ID `json:"previous,omitempty"`
 	// Loss is what a salvage could not read.
 	Loss   json.RawMessage `json:"loss,omitempty"`
 	Shards []Chain         `json:"shards"`

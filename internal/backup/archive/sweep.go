@@ -30,18 +30,22 @@ func (a *Archive) Sweep(ctx context.Context, finished ID, before time.Time, upTo
 	if err != nil {
 		return err
 	}
-	// Every backup has parts under its own ID, so those name the ones that the listing has left out.
+	// Every backup has parts under its own ID, and names the one before it. That finds those which a listing has left out.
 	ids := slices.AppendSeq(slices.Clone(listed), maps.Values(unneeded))
 	slices.Sort(ids)
 	var expired []string
 	var doubt error
 	var doubted ID
 	needed, wasNeeded := map[string]bool{}, map[string]bool{}
-	for _, id := range slices.Compact(ids) {
+	ids = slices.Compact(ids)
+	for i := 0; i < len(ids); i++ {
+		id := ids[i]
 		m, err := a.Manifest(ctx, id)
 		began := id.Time()
 		if err == nil {
-			began = m.Began
+			if began = m.Began; m.Previous != "" && !slices.Contains(ids, m.Previous) {
+				ids = append(ids, m.Previous)
+			}
 		}
 		switch missing := errors.Is(err, fs.ErrNotExist); {
 		case err != nil && (id == finished || !missing && !errors.Is(err, ErrDamaged)):
@@ -53,10 +57,12 @@ func (a *Archive) Sweep(ctx context.Context, finished ID, before time.Time, upTo
 					wasNeeded[p.Dir] = true
 				}
 			}
+		case missing: // A listing may still show one that was just deleted.
+			doubted = max(doubted, id)
 		case err != nil:
-			doubted = id
-			if !missing { // A listing may still show one that was just deleted.
-				doubt = fmt.Errorf("%w; older parts stay until it expires, or you delete it", err)
+			doubt = fmt.Errorf("%w; the parts that it may need stay until it expires, or you delete it", err)
+			if !a.addOwnChains(ctx, id, unneeded, needed) {
+				doubted = max(doubted, id)
 			}
 		default:
 			for _, p := range slices.Concat(m.Shards...) {
@@ -79,7 +85,25 @@ func (a *Archive) Sweep(ctx context.Context, finished ID, before time.Time, upTo
 	if err := a.destroyOldVersions(ctx, isUnneeded); err != nil {
 		return fmt.Errorf("the bucket keeps versions of deleted objects, so the nodes must be allowed to list and delete versions: %w", err)
 	}
-	return doubt
+	return errors.Join(doubt, a.forgetReservations(ctx, finished.Time().Add(-AbandonedAfter)))
+}
+
+// addOwnChains notes what a backup needs by its parts' descriptions. It reports whether every shard has one.
+func (a *Archive) addOwnChains(ctx context.Context, id ID, dirs map[string]ID, needed map[string]bool) bool {
+	described := map[string]bool{}
+	for dir, of := range dirs {
+		var chain Chain
+		if of == id {
+			if err := a.getJSON(ctx, dir+doneName, &chain); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return false
+			}
+		}
+		described[path.Dir(dir)] = described[path.Dir(dir)] || chain != nil
+		for _, p := range chain {
+			needed[p.Dir] = true
+		}
+	}
+	return !slices.Contains(slices.Collect(maps.Values(described)), false)
 }
 
 // destroyedAtOnce bounds the versions that are held in memory.

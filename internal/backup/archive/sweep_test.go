@@ -7,12 +7,14 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/bucket"
 	"github.com/larkfeed/atmirror/internal/bucket/membucket"
@@ -53,6 +55,9 @@ func fiveBackups(t *testing.T) (a *Archive, all []*Manifest) {
 	a = &Archive{Bucket: new(membucket.Bucket)}
 	for i := range 5 {
 		m := &Manifest{Begun: Begun{ID: IDAt(time.Now()), Began: time.Now()}}
+		if i > 0 {
+			m.Previous = all[i-1].ID
+		}
 		for range 2 {
 			var chain Chain
 			if i == 2 || i == 3 {
@@ -77,6 +82,7 @@ func TestNoBadReplyMakesASweepHarmABackup(t *testing.T) {
 		"no manifest is listed":   func(b bucket.Bucket, _ ID) bucket.Bucket { return omitting{b, backupsDir} },
 		"no part is listed":       func(b bucket.Bucket, _ ID) bucket.Bucket { return omitting{b, shardsDir} },
 		"a manifest is unlisted":  func(b bucket.Bucket, id ID) bucket.Bucket { return omitting{b, id.key()} },
+		"all of it is unlisted":   func(b bucket.Bucket, id ID) bucket.Bucket { return omitting{b, string(id)} },
 		"a manifest comes empty":  func(b bucket.Bucket, id ID) bucket.Bucket { return misreading{b, id.key(), nil} },
 		"a manifest is not found": func(b bucket.Bucket, id ID) bucket.Bucket { return misreading{b, id.key(), fs.ErrNotExist} },
 		"a manifest's read fails": func(b bucket.Bucket, id ID) bucket.Bucket { return misreading{b, id.key(), io.ErrUnexpectedEOF} },
@@ -112,4 +118,29 @@ func TestNoBadReplyMakesASweepHarmABackup(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestADamagedManifestKeepsOnlyItsOwnChain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, all := fiveBackups(t)
+		require.NoError(t, a.Put(t.Context(), all[3].ID.key(), strings.NewReader("damaged")))
+		require.ErrorIs(t, a.Sweep(t.Context(), all[4].ID, all[3].Began, all[4].ID), ErrDamaged)
+		parts, err := a.Stored(t.Context(), 0)
+		require.NoError(t, err)
+		require.True(t, parts.Has(all[3].Shards[0]))
+		require.NotContains(t, parts, all[0].Shards[0][0].Dir)
+	})
+}
+
+func TestWritersWhoChooseTogetherGetDifferentIDs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, least, ids := &Archive{Bucket: &membucket.Bucket{ListLag: time.Second}}, IDAt(time.Now()), make([]ID, 100)
+		var writers errgroup.Group
+		for i := range ids {
+			writers.Go(func() (err error) { ids[i], err = a.Reserve(t.Context(), least); return err })
+		}
+		require.NoError(t, writers.Wait())
+		slices.Sort(ids)
+		require.Len(t, slices.Compact(ids), 100)
+	})
 }
