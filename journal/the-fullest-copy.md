@@ -5,8 +5,8 @@
 | Option | |
 |---|---|
 | Prefer the copy that lacks less | A backup from a mirror's first minute would displace 625,000 repos for the sake of 18. |
-| Fill the salvage's holes from the backup | The best result. But both must then lie in a store, and the apps' rows would still be lost. Not built. |
+| Fill the salvage's holes from the backup | Kept beside the last. We first thought that both must lie in a store. But the salvage can be passed through, with the backup's rows for its lost repos appended. The apps' rows are still lost. |
 | Take an earlier one if the latest has lost the apps' rows, and has no more repos | Built first. An independent, model-run test broke it: for one bad block, it gave up 20 erasures, 20 hidings and 15 tracked accounts, with no warning. A count of repos says nothing of orders. |
 | **Take the latest, unless it is damaged and no repo has changed since a sounder one** (kept) | The size of the change log shows that. The two headers are read only if the latest is damaged. |
 
-**Left.** After any change, a damaged salvage still wins, and the repos in its holes come only from their hosts. Only filling the holes would mend that.
+**Left.** A repo that no readable row names is not filled in, since it may have been purged. Nothing is after a change of scope or collections. A filled repo is at the backup's revision until its host has been asked.

@@ -4,11 +4,9 @@ package backup
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 
-	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -92,16 +90,6 @@ func headerAmong(rows replica.Rows, shard int) (h store.Header, err error) {
 		return h, nil
 	}
 	return h, err
-}
-
-func storedHeader(ctx context.Context, a *archive.Archive, shard int, chain archive.Chain) (store.Header, error) {
-	all := readParts(ctx, a, chain)
-	defer all.close()
-	dumps, err := all.dumps(shard)
-	if err != nil {
-		return store.Header{}, err
-	}
-	return headerAmong(wholeRows(dumps), shard)
 }
 
 // Supersedes reports whether it may replace a copy of a shard that ends at some entry. What a salvage could not read, that copy may have.

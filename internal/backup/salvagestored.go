@@ -106,6 +106,9 @@ func uploadSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (
 		m.Shards[shard] = archive.Chain{{
 			Dir: archive.NewSalvageDir(shard, id), Began: in.Began, Applied: dump.Applied(), DataFormat: in.DataFormat, Short: slices.Contains(in.Short, shard),
 		}}
+		if in.Loss.grade(shard, 0).mayHaveHoles() && newest.fits(offer{Manifest: m}) {
+			return writeFilledPart(ctx, a, m.Shards[shard], newest.Shards[shard], dump, stream)
+		}
 		return writePart(ctx, a, m.Shards[shard], dump, stream)
 	})
 	return offer{m, in.Loss}, err
@@ -144,7 +147,7 @@ func (o offer) addTo(ctx context.Context, a *archive.Archive, others []offer) (o
 			return sum, errors.New("the backup that the salvage was to add to is no longer the newest")
 		}
 		best, err := fullest(having, func(o offer) grade { return o.grade(shard) }, func(o offer) (store.Header, error) {
-			return storedHeader(ctx, a, shard, o.Shards[shard])
+			return headerAmong(storedRows(ctx, a, shard, o.Shards[shard]), shard)
 		})
 		if err != nil {
 			return sum, fmt.Errorf("shard %d: %w", shard, err)
