@@ -4,7 +4,7 @@
 Eight bugs came from that ([the list](bugs/a-shard-went-back-alone.md)), each in a field that nobody had thought about.
 
 `afterALoss` in `internal/store/losses_test.go` now has a rule for every field of the header and every kind of row, and the test fails for a new one without.
-These are what a node remembers of a shard. No test lists them.
+These are what a node remembers of a shard. `rememberedAfterALoss` in `internal/engine` has a rule for each table of its services, but does not see these, which lie deeper.
 
 | A node's | After a loss |
 |---|---|

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/shardbackup"
 )
 
 // grade is how late a copy is, and what it lacks.
@@ -65,26 +66,30 @@ func fullest[T any](copies []T, gradeOf func(T) grade, headerOf func(T) (store.H
 	return best, nil
 }
 
-// sameRepos reports whether no repo has changed or been added between two copies, and no setting.
+// sameRepos reports whether no repo has changed or been added between two copies, and no setting or order.
 func sameRepos(then, now *store.Header) bool {
 	var added int64
 	for tally := range now.Repos {
 		added += now.Repos[tally] - then.Repos[tally]
 	}
 	return added <= 0 && then.Changes.Era == now.Changes.Era && then.Changes.Bytes == now.Changes.Bytes &&
-		then.Erasures == now.Erasures && then.Scope == now.Scope && then.FilterChange.Order == now.FilterChange.Order
+		then.Erasures == now.Erasures && then.Excluded == now.Excluded && then.Scope == now.Scope && then.FilterChange.Order == now.FilterChange.Order
 }
 
 var errFound = errors.New("found")
 
-// headerAmong reads no further than it must.
+// headerAmong reads no further than it must. It adds the orders, which come before the header, to its digest of exclusions.
 func headerAmong(rows replica.Rows, shard int) (h store.Header, err error) {
+	var orders uint64
 	err = rows(func(batch []byte) error {
+		sum, err := shardbackup.SumOrders(batch)
 		var found bool
 		if h, found = store.Shard(shard).HeaderIn(batch); found {
-			return errFound
+			h.Excluded += orders + sum
+			return cmp.Or(err, errFound)
 		}
-		return nil
+		orders += sum
+		return err
 	})
 	if errors.Is(err, errFound) {
 		return h, nil

@@ -22,18 +22,25 @@ import (
 func TestLatestOrderSeeds(t *testing.T) { playSeeds(t, "TestLatestOrderChild", 4) }
 
 // TestLatestOrderChild mixes every order with backups and losses, beside a mirror that loses nothing.
-func TestLatestOrderChild(t *testing.T) {
+func TestLatestOrderChild(t *testing.T) { playOrders(t, false) }
+
+func TestLatestSettingsSeeds(t *testing.T) { playSeeds(t, "TestLatestSettingsChild", 2) }
+
+// TestLatestSettingsChild also changes the collections and the scope.
+func TestLatestSettingsChild(t *testing.T) { playOrders(t, true) }
+
+func playOrders(t *testing.T, withSettings bool) {
 	withBucket(t, func(a *archived) {
 		d := dice{rand.New(rand.NewPCG(*from, 45))}
 		a.cfg.Replicas, a.cfg.Shards, a.cfg.Chosen = 1, 3, *from%2 == 0
 		a.cfg.Backups.To, a.cfg.Backups.Every = folder, 24*time.Hour
 		a.found("")
 		a.awaitBalance()
-		m := &lossless{archived: a}
+		m := &lossless{archived: a, withSettings: withSettings}
 		for range 4 {
 			m.giveSome(d)
 			a.save()
-			disks, uploads := a.copyDisks(), a.copyUploads()
+			disks, uploads, saved := a.copyDisks(), a.copyUploads(), m.collections
 			m.giveSome(d)
 			uploads()
 			switch loss := d.IntN(3); {
@@ -41,9 +48,12 @@ func TestLatestOrderChild(t *testing.T) {
 				a.t.Log("a restore")
 				a.killAll()
 				a.found(folder)
+				m.collections = saved
 			case loss == 1:
 				a.t.Log("old disks")
-				disks(a.nodes[d.IntN(3):]...)
+				spared := d.IntN(3)
+				disks(a.nodes[spared:]...)
+				m.collections = pick(spared == 0, saved, m.collections)
 			default:
 				a.t.Log("a recovery")
 				lost := a.holderOf(d.IntN(2))
@@ -68,11 +78,37 @@ type lossless struct {
 	*archived
 	accounts [losslessAccounts]struct{ erased, untracked, hidden, chosen bool }
 	hosts    [2]bool
+
+	withSettings bool
+	collections  []string
 }
 
 var losslessHosts = []string{"https://a.example", "https://b.example"}
 
+func (m *lossless) changeSettings(d dice) {
+	if d.IntN(2) == 0 {
+		m.cfg.Chosen, m.cfg.WholeNetwork = !m.cfg.Chosen, m.cfg.Chosen
+		m.restartAllWith(func(c *engine.Config) { c.Chosen, c.WholeNetwork = m.cfg.Chosen, m.cfg.WholeNetwork })
+		m.awaitBalance()
+	}
+	m.collections = oneOf(d, nil, []string{"app.bsky.feed.like"}, []string{"app.bsky.feed.*"}, []string{"app.bsky.graph.follow"})
+	require.NoError(m.t, oneOf(d, m.nodes...).SetCollections(m.ctx, pick(m.collections == nil, []string{"*"}, m.collections)))
+}
+
+func (m *lossless) checkSettings() {
+	m.within(10*time.Minute, "the collections", func() bool {
+		p, err := m.nodes[0].Progress(m.ctx)
+		return err == nil && !p.Kept.Changing && slices.Equal(p.Kept.Collections, m.collections)
+	})
+	for _, n := range m.nodes {
+		require.NoError(m.t, n.Cluster().Err())
+	}
+}
+
 func (m *lossless) giveSome(d dice) {
+	if m.withSettings {
+		m.changeSettings(d)
+	}
 	for range 12 {
 		i, n := d.IntN(losslessAccounts), oneOf(d, m.nodes...)
 		account, did := &m.accounts[i], m.did(i)
@@ -117,7 +153,9 @@ func (m *lossless) check() {
 		add(hidden, &want.BlockedHosts, losslessHosts[i])
 	}
 	require.Equal(m.t, want, m.exclusions())
-	m.awaitServed(served...)
+	if m.awaitServed(served...); m.withSettings {
+		m.checkSettings()
+	}
 }
 
 func (a *archived) isServed(did string) bool {

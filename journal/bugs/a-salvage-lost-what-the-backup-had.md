@@ -8,4 +8,6 @@
 
 **Fix.** `shardbackup.Fill` appends the backup's copies of those repos to the salvage, with the salvage's orders. See [the decision](../the-fullest-copy.md).
 
+**Also.** The test showed that the backup could displace a salvage with a later `untrack`, which had not grown the change log. The choice now compares the orders themselves.
+
 **Test.** `engine.TestABackupFillsTheHolesOfALaterSalvage`.
