@@ -48,6 +48,7 @@ func TestBackupsAndExportsInSeaweedFS(t *testing.T) {
 	run(": whole", "backup", bucket+"/by hand/")
 	run(": changes, ", "backup", bucket+"/by hand")
 	run("is whole", "restore", "--check", bucket+"/by hand")
+	run("so a restore needs --exclusions", "restore", "--check", bucket+"/by hand")
 	run(bucket+"/by hand/backups/2", "backups", bucket+"/by hand")
 	fails("no finished backup", "restore", "--check", bucket+"/elsewhere")
 	fails("is like s3://bucket/folder", "backup", "s3://key:secret@backups/mirror")

@@ -19,10 +19,11 @@ import (
 // It does not see single values, or those of inner types. See journal/what-goes-back-with-a-shard.md.
 var rememberedAfterALoss = map[string]string{
 	"it ends with the lead, or with the work that it names": `
-		engine.Node.leaders engine.Node.lines engine.Node.drops engine.refills.regained engine.refills.waitsFor backup.Source.uploads backup.Source.lists`,
-	"it is looked at again within seconds": `engine.Node.absent engine.stalls.waiting query.Service.versions`,
-	"it follows the replica's rows":        `engine.Node.identities`,
-	"it comes from the node's settings":    `engine.Node.streams backup.Source.apps erasure.Service.caches`,
+		engine.Node.leaders engine.Node.lines engine.Node.drops engine.refills.regained engine.refills.waitsFor backup.Source.uploads`,
+	"it names the lead under which it holds": `backup.Source.lists`,
+	"it is looked at again within seconds":   `engine.Node.absent engine.stalls.waiting query.Service.versions`,
+	"it follows the replica's rows":          `engine.Node.identities`,
+	"it comes from the node's settings":      `engine.Node.streams backup.Source.apps erasure.Service.caches`,
 }
 
 func TestAllThatANodeRemembersHasARuleForALoss(t *testing.T) {

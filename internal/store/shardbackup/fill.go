@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -16,24 +17,34 @@ import (
 // Batches passes all of a shard's rows to put.
 type Batches = func(put func(batch []byte) error) error
 
-// Fill passes a salvage on, and then gives the repos that begin again in it their copies from another backup, which it reads twice.
+// Fill passes a salvage on, and gives the repos that begin again in it their copies from another backup, which it reads twice.
 // It leaves out a repo that the salvage cannot name, since that may have been purged. See journal/the-fullest-copy.md.
 func Fill(shard store.Shard, salvage, other Batches, put func([]byte) error) error {
 	lost, used := map[string]*actor.State{}, roaring64.New()
-	header, err := readStates(shard, salvage, put, func(did string, s *actor.State) {
+	var header store.Header
+	read := readingStates(shard, &header, func(did string, s *actor.State) {
 		if used.Add(s.Copy); s.Copy == 0 && s.Tracked && !s.Removed() {
 			lost[did] = s
 		}
 	})
-	if err != nil || len(lost) == 0 {
-		return err
-	}
+	return salvage(func(batch []byte) error {
+		if len(batch) > batchrepr.HeaderLen || len(lost) == 0 {
+			return cmp.Or(read(batch), put(batch))
+		}
+		// The first section ends here, and only its rows may be out of order.
+		return cmp.Or(fillLost(shard, header, lost, used, other, put), put(batch))
+	})
+}
+
+// fillLost takes no copy whose number is used.
+func fillLost(shard store.Shard, header store.Header, lost map[string]*actor.State, used *roaring64.Bitmap, other Batches, put func([]byte) error) error {
+	var then store.Header
 	found := map[string]*actor.State{}
-	then, err := readStates(shard, other, func([]byte) error { return nil }, func(did string, s *actor.State) {
+	err := other(readingStates(shard, &then, func(did string, s *actor.State) {
 		if now := lost[did]; now != nil && now.ID != s.ID && s.Loaded() && !s.Removed() && s.Copy <= header.LastID && used.CheckedAdd(s.Copy) {
 			found[did] = s
 		}
-	})
+	}))
 	if err != nil || then.Scope != header.Scope || then.FilterChange.Order != header.FilterChange.Order {
 		return nil //nolint:nilerr // The salvage must not fail with the other backup.
 	}
@@ -66,11 +77,11 @@ func Fill(shard store.Shard, salvage, other Batches, put func([]byte) error) err
 
 func splitKey(k []byte) (tag byte, rest []byte) { return k[2], k[3:] }
 
-// readStates passes the batches on, and returns the last header.
-func readStates(shard store.Shard, batches Batches, put func([]byte) error, fn func(string, *actor.State)) (header store.Header, _ error) {
-	err := batches(func(batch []byte) (failure error) {
+// readingStates returns what takes batches, keeps their last header, and passes their states to fn.
+func readingStates(shard store.Shard, header *store.Header, fn func(string, *actor.State)) func([]byte) error {
+	return func(batch []byte) (failure error) {
 		if h, found := shard.HeaderIn(batch); found {
-			header = h
+			*header = h
 		}
 		err := kv.EachRow(batch, func(row kv.Row) {
 			if tag, did := splitKey(row.Key); tag == kv.TagState && failure == nil {
@@ -80,7 +91,6 @@ func readStates(shard store.Shard, batches Batches, put func([]byte) error, fn f
 				}
 			}
 		})
-		return cmp.Or(err, failure, put(batch))
-	})
-	return header, err
+		return cmp.Or(err, failure)
+	}
 }
