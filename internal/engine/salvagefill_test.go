@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,6 +29,9 @@ func TestABackupFillsTheHolesOfALaterSalvage(t *testing.T) {
 			require.NoError(t, w.node.Untrack(ctx, other))
 			if erased {
 				require.NoError(t, w.node.Erase(ctx, []string{did}))
+				require.NoError(t, w.node.HurryErasures(ctx, []string{did}))
+				// Until then, the Raft log may hold a later state that mends the damage.
+				require.Eventually(t, func() bool { report, _ := w.node.Erasures().Report(ctx, did); return report.Done }, time.Minute, 20*time.Millisecond)
 			}
 			salvage := w.salvageWithoutStateOf(did)
 			_, taken, _, err := backup.StoreSalvage(ctx, folder, bytes.NewReader(salvage))
