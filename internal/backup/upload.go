@@ -22,8 +22,8 @@ const (
 	shardsAtOnce = 3
 	// unwantedAfter is how long an upload goes on while nobody waits for it. So a change of the first shard's leader costs no other shard its work.
 	unwantedAfter = 20 * time.Second
-	// A base is read through by each daily backup, and by every backup if it is small.
-	checkedEvery, alwaysChecked = 20 * time.Hour, 16 << 20
+	// checkedEvery has each daily backup read its base through, and spares more frequent ones.
+	checkedEvery = 20 * time.Hour
 )
 
 type uploadRequest struct {
@@ -158,11 +158,7 @@ func (s *Source) uploadPart(ctx context.Context, a *archive.Archive, shard int, 
 
 // checkBase reads a chain through, since its damage would spoil each backup that builds on it. It returns the time of its last reading.
 func checkBase(ctx context.Context, a *archive.Archive, base archive.Chain, now time.Time) (time.Time, error) {
-	var size int64
-	for _, p := range base {
-		size += p.Bytes()
-	}
-	if last := base.Last().Checked; size > alwaysChecked && now.Sub(last).Abs() < checkedEvery {
+	if last := base.Last().Checked; now.Sub(last).Abs() < checkedEvery {
 		return last, nil
 	}
 	all := readParts(ctx, a, base)

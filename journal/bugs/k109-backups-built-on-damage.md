@@ -6,7 +6,7 @@
 
 **Cause.** A backup of changes read only the small rows of its base.
 
-**Fix.** It reads all of the base first, and sends a damaged shard whole. A shard's chain of over 16 MiB is read at most every 20 hours, so damage can still spoil that many hours of more frequent backups.
+**Fix.** It reads all of the base first, and sends a damaged shard whole. A chain is read at most every 20 hours, so damage can still spoil that many hours of more frequent backups.
 
 **Cost.** A daily backup downloads as much as a restore. That was not timed.
 
