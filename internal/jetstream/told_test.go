@@ -17,9 +17,9 @@ import (
 
 // lead gives the fixture new shards, whose leaders' clocks are ahead of the node's by some time.
 func (f *fixture) lead(ahead time.Duration) {
-	db := changelogtest.NewStore(f.t)
+	db := f.shards[0].View.Reader.(*pebble.DB) // It outlives the server.
 	for id := range f.shards {
-		f.shards[id] = changelogtest.LeadAhead(f.t, db, id, changelog.Era{Cluster: 1}, ahead)
+		f.shards[id] = changelogtest.LeadAhead(f.t, db, len(f.shards)+id, changelog.Era{Cluster: 1}, ahead)
 	}
 }
 
@@ -60,8 +60,8 @@ func TestACursorFromALostLeaderWhoseClockWasAheadIsToldOfTheLoss(t *testing.T) {
 	f.lead(-2 * time.Minute)
 	db := f.shards[0].View.Reader.(*pebble.DB)
 	for id := range f.shards { // The restore was a minute ago.
-		changelogtest.LeadAhead(t, db, id, changelog.Era{Cluster: 3, Rewound: time.Hour}, -time.Minute)
-		f.shards[id] = changelogtest.Lead(t, db, id, changelog.Era{Cluster: 3, Rewound: time.Hour})
+		changelogtest.LeadAhead(t, db, len(f.shards)+id, changelog.Era{Cluster: 3, Rewound: time.Hour}, -time.Minute)
+		f.shards[id] = changelogtest.Lead(t, db, len(f.shards)+id, changelog.Era{Cluster: 3, Rewound: time.Hour})
 	}
 	conn, resp, err := websocket.DefaultDialer.Dial(fmt.Sprint(f.url, "cursor=", time.Now().Add(-30*time.Second).UnixMicro()), nil)
 	require.NoError(t, err)
