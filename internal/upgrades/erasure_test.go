@@ -1,6 +1,7 @@
 package upgrades_test
 
 import (
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -31,18 +32,27 @@ func TestAnErasureWaitsForTheBacklogsOfFormat1(t *testing.T) {
 	require.Eventually(t, func() bool { return node.Ready() == nil }, testenv.Patience, 10*time.Millisecond)
 
 	require.NoError(t, node.Erase(t.Context(), behind))
-	require.Never(t, func() bool {
-		counts, _ := node.Erasures().Counts(t.Context())
-		return slices.Max(append(counts, 0)) > 0
-	}, 4*time.Second, 100*time.Millisecond)
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
+	awaitDone := func(did string) {
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			report, _ := node.Erasures().Report(t.Context(), did)
+			assert.True(c, report.Done, report.WaitingFor)
+		}, testenv.Patience, 100*time.Millisecond)
+	}
+	waits := func(c *assert.CollectT) {
 		report, _ := node.Erasures().Report(t.Context(), behind[0])
 		assert.Contains(c, report.WaitingFor, "following")
-	}, testenv.Patience, 100*time.Millisecond)
+	}
+	require.EventuallyWithT(t, waits, testenv.Patience, 10*time.Millisecond)
+
+	// A later erasure in its shard shows that it has had its turn.
+	stranger := "did:web:a.test"
+	for i := 0; node.ShardOf(stranger) != node.ShardOf(behind[0]); i++ {
+		stranger = fmt.Sprintf("did:web:a%d.test", i)
+	}
+	require.NoError(t, node.Erase(t.Context(), []string{stranger}))
+	awaitDone(stranger)
+	require.EventuallyWithT(t, waits, testenv.Patience, 10*time.Millisecond)
 
 	require.NoError(t, node.HurryErasures(t.Context(), behind))
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		report, _ := node.Erasures().Report(t.Context(), behind[0])
-		assert.True(c, report.Done, report.WaitingFor)
-	}, testenv.Patience, 100*time.Millisecond)
+	awaitDone(behind[0])
 }
