@@ -20,7 +20,7 @@ const (
 	listPageLabels, listPageBytes = 250, 4 << 20
 	listPageEvery, listPatience   = time.Second, time.Minute
 	mostListPages                 = 1 << 20
-	// A page is tried listTries times, listRetry apart.
+	// A page is tried listTries times, listRetry apart, and with no end while the stream lacks its start.
 	listTries, listRetry = 5, 30 * time.Second
 	// A pass is followed by a rest as long as itself, and of listRest at least. A known loss cuts that short.
 	listRest = time.Hour
@@ -61,13 +61,17 @@ func (r *reading) compare(ctx context.Context) {
 		// Once the empty frame is taken, the page has been.
 		if !r.passAside(ctx, page) || !r.passAside(ctx, frame{}) {
 			return
+		} else if r.unjudged.Load() != nil { // The next connection reads this page again.
+			return
 		}
 		if err != nil && !errors.Is(err, errNoList) {
-			if c.tries++; c.tries < listTries {
+			if c.tries++; c.tries == listTries {
+				r.Logger.Warn("a labeler's queryLabels fails, so its stream cannot be checked", "labeler", r.Labeler, "err", err)
+			}
+			if c.tries < listTries || c.cut.Load() {
 				pause = listRetry
 				continue
 			}
-			r.Logger.Warn("a labeler's queryLabels fails, so its stream cannot be checked", "labeler", r.Labeler, "err", err)
 		}
 		if len(page.Labels) > 0 && cursor != "" && cursor != c.cursor && c.pages < mostListPages {
 			c.cursor, c.pages, c.tries = cursor, c.pages+1, 0

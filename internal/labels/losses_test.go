@@ -189,6 +189,19 @@ func TestARestartDoesNotForgetThatAStreamLacksItsStart(t *testing.T) {
 	})
 }
 
+func TestAListingThatFailsDoesNotMakeUpForAStream(t *testing.T) {
+	inAWorld(t, 1, func(t *testing.T, w *world) {
+		w.SetDown(true)
+		want := w.sendMany("old", 20)
+		w.Behave(habits{ListFails: true, Oldest: 15})
+		w.SetDown(false)
+		time.Sleep(10 * time.Minute)
+		require.False(t, w.status("loaded").Bool())
+		w.Behave(habits{Lists: true, Oldest: 15})
+		w.await(want...)
+	})
+}
+
 func TestEachVersionOfARecordHasItsOwnLabel(t *testing.T) {
 	inAWorld(t, 1, func(t *testing.T, w *world) {
 		w.cutPower(0)

@@ -104,7 +104,6 @@ func (r *reading) watchSource(ctx context.Context) error {
 	for last := time.Now(); syncx.Sleep(ctx, reportEvery); {
 		if r.unjudged.Load() != nil {
 			if _, err := r.FormerKeys(ctx, r.Labeler); err == nil {
-				r.comparison.owed.Store(true) // It may have been the listing's.
 				return errCanJudge
 			}
 		}

@@ -31,7 +31,7 @@ func (q *Service) registerLabelReads() labelReads {
 	return labelReads{
 		findLabels: registerSized(q, "labels.find", costly, func(labels.Query) int { return 4 * usualLabelBytes },
 			func(v store.View, r labels.Query, room *room) (labels.Page, error) {
-				if err := q.LostLabels(v, r.Labelers); err != nil {
+				if err := q.LostLabels(v, r.Labelers); err != nil && q.lost(int(v.Shard)) != nil {
 					return labels.Page{}, err
 				}
 				return labels.Find(v, r, room.use)
@@ -46,9 +46,9 @@ func (q *Service) registerLabelReads() labelReads {
 	}
 }
 
-// LostLabels fails until a recovered shard has caught up with some labelers, unless the operator has accepted the loss.
+// LostLabels fails until a recovered shard has caught up with some labelers.
 func (q *Service) LostLabels(v store.View, labelers []string) error {
-	if r := q.cluster.Recovered(int(v.Shard)); r.Partial() {
+	if r := q.cluster.Recovered(int(v.Shard)); r.Short() {
 		return labels.CheckHeardAfter(v, labelers, time.UnixMicro(r.Date))
 	}
 	return nil
@@ -83,6 +83,9 @@ func (q *Service) FindLabels(ctx context.Context, query labels.Query) (page labe
 	for s, own := range starts {
 		query.Starts = own
 		reqs[s] = query
+		if q.cluster.Recovered(s).Accepted {
+			requestOf(ctx).note(gapLoss)
+		}
 	}
 	pages, err := q.calls.findLabels.CallEach(ctx, reqs)
 	for _, p := range pages {

@@ -9,10 +9,11 @@ import (
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/labels"
 	"github.com/larkfeed/atmirror/internal/labels/labelstest"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 func TestARecoveredShardIsNotWholeWithoutItsLabels(t *testing.T) {
-	playSeeds(t, "TestRecoveredLabelsChild", 1)
+	playSeeds(t, "TestRecoveredLabelsChild", 2)
 }
 
 func TestRecoveredLabelsChild(t *testing.T) {
@@ -48,8 +49,20 @@ func TestRecoveredLabelsChild(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			require.False(a.t, hasAll())
 		}
+		isWhole := func() bool { return !a.nodes[0].Cluster().Recovered(1).Short() }
+		if *from%2 == 0 {
+			_, err = a.nodes[0].Recover(a.ctx, engine.Recovery{AcceptPartial: true})
+			require.NoError(a.t, err)
+			time.Sleep(5 * time.Minute)
+			ctx := query.ForRequest(a.ctx)
+			_, err = a.nodes[0].FindLabels(ctx, labels.Query{Starts: []string{""}, Limit: 100})
+			require.NoError(a.t, err)
+			require.Equal(a.t, "loss", query.GapsOf(ctx).String())
+			labeler.SetDown(false)
+			a.within(5*time.Minute, "the end of the loss", isWhole)
+		}
 		labeler.SetDown(false)
 		a.within(5*time.Minute, "the labels' return", hasAll)
-		a.within(5*time.Minute, "the refill", func() bool { return a.nodes[0].PartialShards() == nil })
+		a.within(5*time.Minute, "the refill", isWhole)
 	})
 }

@@ -16,8 +16,8 @@ type Habits struct {
 	Tolerant bool
 	// Single refuses a second connection.
 	Single bool
-	// Lists serves queryLabels.
-	Lists bool
+	// Lists serves queryLabels, and ListFails answers it with 503.
+	Lists, ListFails bool
 	// Oldest is how many frames the stream no longer has.
 	Oldest int
 	// Delay, if set, says how long to wait before sending a frame.
@@ -40,9 +40,12 @@ func (l *Labeler) SendSpoilt(spoil func(frame []byte) []byte, labels ...Label) {
 // list gives short pages, with a cursor unless they are empty.
 func (l *Labeler) list(w http.ResponseWriter, r *http.Request) {
 	l.mu.Lock()
-	all, lists := l.listed, l.habits.Lists && !l.down
+	all, lists, fails := l.listed, l.habits.Lists && !l.down, l.habits.ListFails
 	l.mu.Unlock()
-	if !lists {
+	if fails {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	} else if !lists {
 		w.WriteHeader(http.StatusNotImplemented)
 		return
 	}
