@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/query"
 )
@@ -35,6 +36,11 @@ func (c *recoverCmd) Run(ctx context.Context, out io.Writer) (err error) {
 		if *order.Exclusions, err = readExclusions(c.Exclusions); err != nil {
 			return usageError{err}
 		}
+		var status cluster.Status
+		if err := c.call(ctx, http.MethodGet, "/v1/cluster", nil, &status); err != nil {
+			return err
+		}
+		order = order.At(status.Version.Required)
 	}
 	var r engine.RecoveryReport
 	if err := c.await(ctx, http.MethodPost, "/v1/cluster/recover", order, &r); err != nil {

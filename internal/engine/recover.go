@@ -10,8 +10,10 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Recovery is the operator's order to give up some nodes, and to have their shards go on without them.
@@ -26,6 +28,14 @@ type Recovery struct {
 	Confirmed bool `json:"confirmed,omitempty"`
 	// AcceptPartial does nothing but take the partial shards for whole.
 	AcceptPartial bool `json:"accept_partial,omitempty"`
+}
+
+// At returns the order as every node of a cluster that requires a version reads it. An older one would drop the lines that have places.
+func (r Recovery) At(required int) Recovery {
+	if r.Exclusions != nil && required < version.Sixth {
+		r.Exclusions = new(query.Exclusions(orders.List(*r.Exclusions).WithoutPlaces()))
+	}
+	return r
 }
 
 // RecoveryReport says what a recovery does, or would do.
@@ -60,6 +70,7 @@ func (n *Node) registerRecovery() recoveryCall {
 
 // Recover can be repeated after any failure.
 func (n *Node) Recover(ctx context.Context, order Recovery) (RecoveryReport, error) {
+	order = order.At(n.cluster.Versions().Oldest)
 	result := n.recovery.CallEach(ctx, []cluster.NodeID{n.cluster.FirstLiving(ctx)}, func(cluster.NodeID) Recovery { return order })[0]
 	return result.Resp, result.Err
 }
