@@ -41,8 +41,22 @@ type nodeFile struct {
 }
 
 func (file *nodeFile) checksum() uint32 {
-	text, _ := json.Marshal(nodeFile{Node: file.Node, Founding: file.Founding, Layout: file.Layout}) // Its types cannot fail.
+	l := file.Layout
+	if l != nil && l.required() < version.Sixth { // An older program may yet open the file, and sums only the fields that it knows.
+		l = l.withoutWitnesses()
+	}
+	text, _ := json.Marshal(nodeFile{Node: file.Node, Founding: file.Founding, Layout: l}) // Its types cannot fail.
 	return crc32.ChecksumIEEE(text)
+}
+
+func (l *layout) withoutWitnesses() *layout {
+	older := *l
+	older.Recovered = map[int]Recovered{}
+	for shard, r := range l.Recovered {
+		r.Witness = false
+		older.Recovered[shard] = r
+	}
+	return &older
 }
 
 // StoredShards returns the shard count of the cluster that a directory belongs to, or 0 if that

@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"encoding/json"
+	"hash/crc32"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
@@ -26,4 +29,20 @@ func TestNodesOfAnotherFormatAreRefused(t *testing.T) {
 	require.NoError(t, vet(5, 6), "a program that was left behind must not stop the others' starts")
 	require.NoError(t, vet(6, 7))
 	require.NoError(t, vet(7, 8))
+}
+
+// A program of version 5 drops the fields that it does not know, and gives up a disk whose checksum then differs.
+func TestTheNodeFileOfAnUnfinishedRecoverySurvivesARollback(t *testing.T) {
+	l, disk := newLayout("c", 2, 1, []member{{ID: 1}, {ID: 2}}), vfs.NewMem()
+	l.Active = version.PacksInColumns
+	(&recovery{At: 9, Lost: []NodeID{2}, Forks: []Fork{{Shard: 1, Node: 1, HasCopy: true}}, Witnesses: []int{1}}).apply(l)
+	require.NoError(t, (&nodeFile{Node: 1, Layout: l}).write(disk, "/"))
+	file, err := readNodeFile(disk, "/")
+	require.NoError(t, err)
+	r := file.Layout.Recovered[1]
+	require.True(t, r.Witness)
+	file.Layout.Recovered[1] = Recovered{At: r.At, Date: r.Date, Count: r.Count, Closed: r.Closed, Refilling: r.Refilling, Lacks: r.Lacks}
+	text, err := json.Marshal(nodeFile{Node: file.Node, Layout: file.Layout})
+	require.NoError(t, err)
+	require.Equal(t, crc32.ChecksumIEEE(text), *file.Sum)
 }

@@ -23,7 +23,7 @@ const witnessPatience = 10 * time.Second
 type presentCall = *rpc.Method[none, shard.Present]
 
 func (n *Node) registerPresent() presentCall {
-	return rpc.Register(n.cluster.Calls(), "shard.present", rpc.Leader, func(ctx context.Context, s int, _ none) (p shard.Present, err error) {
+	return rpc.Register(n.cluster.Calls(), "shard.witness", rpc.Leader, func(ctx context.Context, s int, _ none) (p shard.Present, err error) {
 		err = n.withLeader(ctx, s, func(context.Context, *shard.Leader) (err error) {
 			p, err = shard.ReadPresent(n.local(s))
 			return err
@@ -71,6 +71,7 @@ func (n *Node) askPresent(ctx context.Context, outdated int) (*shard.Present, er
 		} else if !syncx.Sleep(ctx, time.Second) {
 			return nil, ctx.Err()
 		}
+		n.cfg.Logger.Warn("a recovered shard waits for the others to say which apps and consumers the mirror has", "shard", outdated, "err", err)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -11,10 +12,22 @@ import (
 )
 
 // Service is a set of named handlers. The zero value is empty.
-type Service struct{ desc grpc.ServiceDesc }
+type Service struct {
+	desc  grpc.ServiceDesc
+	names []string
+}
+
+// reserve panics if a name is taken. gRPC would let the later handler answer the earlier one's callers.
+func (s *Service) reserve(name string) {
+	if slices.Contains(s.names, name) {
+		panic("peer: two calls are named " + name)
+	}
+	s.names = append(s.names, name)
+}
 
 // Handle adds a call. The caller gets the text of an error.
 func (s *Service) Handle(name string, fn func(ctx context.Context, h Header, req []byte) ([]byte, error)) {
+	s.reserve(name)
 	s.desc.Methods = append(s.desc.Methods, grpc.MethodDesc{
 		MethodName: name,
 		Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
@@ -30,6 +43,7 @@ func (s *Service) Handle(name string, fn func(ctx context.Context, h Header, req
 
 // HandleStream adds a stream, which ends when fn returns.
 func (s *Service) HandleStream(name string, fn func(ctx context.Context, h Header, stream *Stream) error) {
+	s.reserve(name)
 	s.desc.Streams = append(s.desc.Streams, grpc.StreamDesc{
 		StreamName: name, ClientStreams: true, ServerStreams: true,
 		Handler: func(_ any, raw grpc.ServerStream) error {
@@ -42,7 +56,9 @@ func (s *Service) HandleStream(name string, fn func(ctx context.Context, h Heade
 // Serve answers on l until stop is called, which also waits for the handlers.
 // Call it once, after the last handler has been added.
 func (s *Service) Serve(l net.Listener, conf *tls.Config) (stop func()) {
-	s.Handle(pingMethod, func(context.Context, Header, []byte) ([]byte, error) { return nil, nil })
+	if !slices.Contains(s.names, pingMethod) {
+		s.Handle(pingMethod, func(context.Context, Header, []byte) ([]byte, error) { return nil, nil })
+	}
 	s.desc.ServiceName = service
 	server := grpc.NewServer(
 		grpc.Creds(newCredentials(conf)),
