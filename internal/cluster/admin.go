@@ -186,8 +186,6 @@ func (c *Cluster) administer(ctx context.Context, kind changeKind, node string, 
 	}
 	request := c.request
 	if kind == changeRemove {
-		c.removing.Store(&id, nil)
-		defer c.removing.Delete(&id)
 		request = c.requestRemoval
 	}
 	if _, err := request(ctx, change{Kind: kind, Node: id, Addr: node}); err != nil {
@@ -212,17 +210,21 @@ func (c *Cluster) administer(ctx context.Context, kind changeKind, node string, 
 
 // requestRemoval is request for a node that the membership group may be waiting for. One survey or order can fail, so it goes on trying to outlive that.
 func (c *Cluster) requestRemoval(ctx context.Context, ch change) (*layout, error) {
-	c.outliveController(ctx, c.removes, 0)
+	c.outliveRemoved(ctx, ch.Node)
 	var tries sync.WaitGroup
 	defer tries.Wait()
 	waiting, answered := context.WithCancel(ctx)
 	defer answered()
 	tries.Go(func() {
 		for syncx.Sleep(waiting, time.Second) {
-			c.outliveController(ctx, c.removes, 0)
+			c.outliveRemoved(ctx, ch.Node)
 		}
 	})
-	return c.request(ctx, ch)
+	l, err := c.request(ctx, ch)
+	if err != nil && ctx.Err() == nil && !c.survey(ctx, c.view.Load().layout, noBriefing).reachesMembership() {
+		err = fmt.Errorf("too few nodes answer to agree on a removal, so see `cluster status` for what to do: %w", err)
+	}
+	return l, err
 }
 
 func (l *layout) find(node string) (NodeID, error) {

@@ -1,8 +1,8 @@
 package cluster
 
 // A disk that was copied while its node was a group's only voter believes that it still is, and would serve its old data.
-// Only the node's settings can show otherwise: they name peers that the disk has never met. Such a replica
-// serves nothing until a peer has answered, as a member or as an empty node.
+// Only the node's settings can show otherwise: they name peers. Such a replica serves nothing until
+// one of them has answered, as a member or as an empty node. pledge.go has the one exception.
 
 import (
 	"fmt"
@@ -14,12 +14,11 @@ import (
 
 // noteStrangers takes the greetings of a start.
 func (c *Cluster) noteStrangers(greetings []greeting) {
-	l, copied := c.view.Load(), c.copied()
+	l := c.view.Load()
 	var strangers []string
 	for _, g := range greetings {
-		met := slices.Contains(l.Barred, g.at) || slices.ContainsFunc(l.Nodes, func(m member) bool { return m.Addr == g.at })
-		// The cluster may also have grown at the address of a dead or removed member. Only a known copy waits for those.
-		if (!met || copied && slices.Contains(c.cfg.Join, g.at)) && g.at != c.addr && g.Boot != c.boot {
+		unexplained := !l.hasMet(g.at) || !c.pledge.heldAtStart && slices.Contains(c.cfg.Join, g.at)
+		if unexplained && g.at != c.addr && g.Boot != c.boot {
 			strangers = append(strangers, g.at)
 		}
 	}
@@ -32,9 +31,18 @@ func (c *Cluster) noteStrangers(greetings []greeting) {
 	}
 }
 
+// hasMet reports whether an address is a member's, or was until its removal.
+func (l *layout) hasMet(addr string) bool {
+	return slices.Contains(l.Barred, addr) || slices.ContainsFunc(l.Nodes, func(m member) bool { return m.Addr == addr })
+}
+
 // meetStrangers takes greetings whose layouts have been adopted.
 func (c *Cluster) meetStrangers(greetings []greeting) {
-	if slices.ContainsFunc(greetings, func(g greeting) bool {
+	strangers := c.strangers.Load()
+	silent := func(addr string) bool {
+		return !slices.ContainsFunc(greetings, func(g greeting) bool { return g.at == addr && g.Cluster == c.ID() })
+	}
+	if strangers == nil || !slices.ContainsFunc(*strangers, silent) || slices.ContainsFunc(greetings, func(g greeting) bool {
 		m := c.view.Load().member(g.ID) // One that was dead already knows no more than this disk.
 		return g.err == nil && g.ID != c.id && (m == nil || !m.Dead) && (g.Cluster == "" || g.Cluster == c.ID())
 	}) {

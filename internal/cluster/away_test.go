@@ -2,7 +2,6 @@ package cluster_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -123,14 +122,20 @@ func TestFiveCopiesLoseADiskWhileTwoAreDown(t *testing.T) {
 	s.Nodes[4].Kill()
 	s.write(0, 10)
 	s.Nodes[2].Wipe()
-	s.Nodes[3].Start()
-	s.Nodes[4].Start()
-	s.Await("the cure to be named", func(status cluster.Status) bool {
-		return slices.Contains(status.Problems, s.Nodes[3].Addr+" has restarted, and does not vote until it hears from "+s.Nodes[2].Addr+", or is told to trust its disk")
-	})
+	// Its start returns only once a majority has admitted it.
+	ctx, admitted := s.Context(), make(chan error, 1)
+	go func() { admitted <- s.Nodes[2].TryStart(ctx) }()
+	s.requireNoWrite(0)
+	for _, n := range s.Nodes[3:] {
+		n.Start()
+	}
+	for _, n := range s.Nodes[3:] {
+		s.awaitProblem(n.Addr + " has restarted, and does not vote until it hears from " + s.Nodes[2].Addr + ", or is told to trust its disk")
+	}
 	_, err := s.Nodes[0].TrustDisks(s.Context())
 	require.NoError(t, err)
-	s.Nodes[2].Start()
+	require.NoError(t, <-admitted)
+	s.write(0, 10) // The first has the key of the write that was not confirmed, which may have been kept.
 	s.AwaitBalance()
 	s.requireAll(0, 2, 4)
 }
@@ -152,27 +157,32 @@ func TestADiskThatComesBackAfterAStartWithoutItTakesItsPlaceAgain(t *testing.T) 
 	s.requireAll(0, 1, 2)
 }
 
-func TestALostVoterIsRemovedBesideANewMachineWhileTheThirdIsDown(t *testing.T) {
+func TestTheSidesOfAPartitionCannotRemoveEachOther(t *testing.T) {
 	t.Parallel()
-	s := startStore(t, clustertest.Options{Nodes: 3, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Tick = 25 * time.Millisecond }})
-	survivor, fresh := s.Nodes[0], s.Add()
-	s.Nodes[2].Kill()
-	s.Await("the node to lose its votes", func(cluster.Status) bool {
-		return !slices.ContainsFunc(survivor.Replicas().Statuses(), func(r replica.Status) bool { return len(r.Voters) != 2 })
-	})
-	s.write(0, 10)
-	s.Nodes[1].Kill()
-	s.awaitProblem("start another node and then remove it")
-	ctx := s.Context()
-	require.NoError(t, errors.Join(syncx.Together(s.Nodes[1:], func(n *clustertest.Node) error {
-		if n == fresh {
+	s := startStore(t, clustertest.Options{Nodes: 2, Shards: 1, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Tick = 25 * time.Millisecond }})
+	s.Add()
+	s.Add()
+	for i, n := range s.Nodes { // Each side has a member and a new machine.
+		s.Sever(n, s.Nodes[(i+1)%4], s.Nodes[(i+3)%4])
+	}
+	ctx, cancel := context.WithTimeout(s.Context(), 20*time.Second)
+	defer cancel()
+	for _, err := range syncx.Together(s.Nodes, func(n *clustertest.Node) error {
+		if n.Index >= 2 {
 			return n.TryStart(ctx)
 		}
-		return survivor.Remove(ctx, n.Addr)
-	})...))
-	require.Len(t, s.AwaitBalance().Nodes, 2)
-	s.write(3, 10)
-	s.requireAll(0, 3)
+		return n.Remove(ctx, s.Nodes[1-n.Index].Addr)
+	}) {
+		require.Error(t, err)
+	}
+	for _, n := range s.Nodes[:2] {
+		meta, _ := n.Replicas().Status(replica.MetaGroup)
+		require.Equal(t, []uint64{uint64(s.Nodes[1-n.Index].Node())}, meta.Partners)
+	}
+	s.awaitProblem("switch it off for good and run `atmirror cluster recover`")
+	s.Heal()
+	s.write(0, 10)
+	s.requireAll(0, 1)
 }
 
 // K120 and K121. journal/absent-votes.md shows why going on would let one old disk lose a write.

@@ -65,8 +65,8 @@ type Cluster struct {
 	gauge        gauge
 	unreached    atomic.Bool                                    // see noteUnreached
 	mute         atomic.Bool                                    // see watchOwnCalls
-	removing     sync.Map                                       // has a *NodeID for each call of Remove that is under way
 	vetJoin      func(ctx context.Context, member string) error // see BeforeJoining
+	pledge       pledge
 	traffic      traffic
 	lineage      lineage
 	restartCheck restartCheck
@@ -151,6 +151,7 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	c.busy.Go(c.stayInTouch)
 	c.busy.Go(c.watchOwnCalls)
 	c.busy.Go(c.keepMark)
+	c.busy.Go(c.keepPledge)
 	c.busy.Go(c.saveLayouts)
 	c.busy.Go(c.awaitTrust)
 	if c.cfg.Restore != nil {

@@ -94,6 +94,8 @@ type Config struct {
 	LogBytes           int64
 	SnapshotBytes      int
 
+	// Uptime, if set, stands in for the machine's.
+	Uptime func() Uptime
 	// Net is the real network if nil.
 	Net machine.Network
 	// Listener and Dial stand in for PeerListen and Net.
@@ -109,6 +111,11 @@ func (cfg *Config) fillDefaults() {
 	}
 	cfg.Versions = cmp.Or(cfg.Versions, version.Program())
 	cfg.Net = cmp.Or(cfg.Net, machine.TCP)
+	if cfg.Uptime == nil && cfg.Net != machine.TCP {
+		cfg.Uptime = simulatedUptime
+	} else if cfg.Uptime == nil {
+		cfg.Uptime = machineUptime
+	}
 	if cfg.Dial == nil {
 		network := cfg.Net
 		cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {

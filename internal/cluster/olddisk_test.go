@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -174,14 +175,61 @@ func TestADiskFromWhenTheOnlyOtherMemberWasDead(t *testing.T) {
 	s.requireAll(0)
 }
 
-// See journal/bugs/sole-voter-beside-a-dead-member.md.
 func TestADiskFromBeforeGrowthAtTheSameAddresses(t *testing.T) {
-	s, _ := rolledBackToSoleVoter(t, func(s *store) []*clustertest.Node {
+	s, later := rolledBackToSoleVoter(t, func(s *store) []*clustertest.Node {
 		for _, n := range s.Nodes[1:] {
 			require.NoError(t, s.Nodes[0].Resume(s.Context(), n.Addr))
 		}
 		return s.Nodes[1:]
 	})
-	err := s.put(s.Context(), 0)
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err, "the old disk has acknowledged a write by itself") })
+	s.requireNoWrite(0)
+	require.ErrorContains(t, s.Nodes[0].CanServe(), "the disk may be an old copy")
+	for _, n := range later {
+		n.Start()
+	}
+	s.AwaitBalance()
+	s.requireAll(0)
+}
+
+func TestTheLastNodeGoesOnAloneOnlyWhileItsPledgeHolds(t *testing.T) {
+	t.Parallel()
+	var uptime atomic.Pointer[cluster.Uptime]
+	uptime.Store(&cluster.Uptime{Boot: "first", For: time.Hour})
+	namesPeer := true
+	s := startStore(t, clustertest.Options{Nodes: 2, Shards: 2, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
+		if cfg.Uptime = func() cluster.Uptime { return *uptime.Load() }; !namesPeer {
+			cfg.Join = []string{n.Addr}
+		}
+	}})
+	last, other := s.Nodes[0], s.Nodes[1]
+	require.NoError(t, last.Remove(s.Context(), other.Addr))
+	other.Wipe()
+	s.awaitNil("the pledge", func() error { _, err := last.FS.Stat("/data/raft/alone.json"); return err })
+	last.Stop()
+	disk := last.CopyDisk()
+	restartAt := func(boot string, up time.Duration) {
+		last.Kill()
+		uptime.Store(&cluster.Uptime{Boot: boot, For: up})
+		last.FS = disk
+		last.FS = last.CopyDisk()
+		last.Start()
+	}
+	for boot, up := range map[string]time.Duration{"first": time.Hour + time.Minute, "second": time.Hour, "": time.Hour} {
+		restartAt(boot, up)
+		require.ErrorContains(t, last.CanServe(), "the disk may be an old copy", boot)
+	}
+	namesPeer = false
+	restartAt("second", time.Hour)
+	s.awaitNil("it to serve", last.CanServe)
+
+	namesPeer = true
+	restartAt("first", time.Hour+time.Second)
+	s.write(0, 10)
+	require.NoError(t, last.Resume(s.Context(), other.Addr))
+	other.Start()
+	s.Await("its copy", func(cluster.Status) bool { return other.Replicas().Ready(0) })
+	require.Never(t, func() bool { r, _ := last.Replicas().Status(0); return len(r.Voters) > 1 }, time.Second, 20*time.Millisecond)
+	uptime.Store(&cluster.Uptime{Boot: "first", For: time.Hour + time.Minute})
+	s.AwaitBalance()
+	s.requireAll(0, 1)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A group of two voters stops when it loses one, and cannot even replace it. Once that node is known to be
@@ -22,15 +23,23 @@ import (
 type pair struct {
 	Slot  int
 	Other NodeID
-	Heir  NodeID `cbor:",omitempty"` // in an order
+	// Heir, in a report, is the third voter of an unfinished change. Only with that one can the survivor be sure to go on.
+	Heir NodeID `cbor:",omitempty"`
 }
 
-// missedPartners lists the voters without each of which a leaderless replica cannot have a leader.
-func missedPartners(s replica.Status) []NodeID {
+// pairsOf has a pair for each voter without which a node's leaderless replica cannot have a leader.
+func (l *layout) pairsOf(s replica.Status, holder NodeID) (pairs []pair) {
 	if s.Leader != 0 {
 		return nil
 	}
-	return nodeIDs(s.Partners)
+	for _, other := range nodeIDs(s.Partners) {
+		g := pair{Slot: l.slot(s.Group), Other: other}
+		if rest := without(without(nodeIDs(s.Voters), holder), other); len(rest) == 1 && l.active() >= version.Sixth {
+			g.Heir = rest[0]
+		}
+		pairs = append(pairs, g)
+	}
+	return pairs
 }
 
 // lost reports whether a node is silent, and the operator has replaced its disk or asked to remove it.
@@ -111,6 +120,14 @@ func (p *picture) heir(slot int, place []NodeID, survivor NodeID) (heir NodeID) 
 	return heir
 }
 
+// heirOf picks the heir of a pair that a survivor has reported.
+func (p *picture) heirOf(g pair, survivor NodeID) NodeID {
+	if p.up(g.Heir) && slices.Contains(p.reports[g.Heir].Held, g.Slot) {
+		return g.Heir
+	}
+	return p.heir(g.Slot, p.Place[g.Slot], survivor)
+}
+
 // survivals is what a node can be ordered to do, now that the layout agrees. It goes on alone
 // only if an operator has removed its partner, and there is no other copy to go on with.
 func (p *picture) survivals(id NodeID) (orders []pair) {
@@ -118,8 +135,8 @@ func (p *picture) survivals(id NodeID) (orders []pair) {
 		if slices.Contains(p.Place[g.Slot], g.Other) || !p.member(g.Other).Outlived {
 			continue
 		}
-		heir, ordered := p.heir(g.Slot, p.Place[g.Slot], id), p.leaving(g.Other)
-		if heir != 0 && (!ordered || slices.Contains(p.reports[heir].Held, g.Slot)) {
+		heir, ordered := p.heirOf(g, id), p.leaving(g.Other)
+		if g.Heir = 0; heir != 0 && (!ordered || slices.Contains(p.reports[heir].Held, g.Slot)) {
 			g.Heir = heir
 		}
 		if g.Heir != 0 || ordered {
@@ -145,7 +162,7 @@ func (c *Cluster) survive(ctx context.Context, orders []pair) {
 		heir := replica.Heir{Node: uint64(g.Heir)}
 		for _, s := range heirs[g.Heir].Resp {
 			if s.Group == l.group(g.Slot) {
-				heir.Term, heir.Last = s.Term, s.Last
+				heir.Term, heir.Commit, heir.Last = s.Term, s.Commit, s.Last
 			}
 		}
 		return c.host.Survive(ctx, l.group(g.Slot), uint64(g.Other), heir)
@@ -160,7 +177,7 @@ func nothing(NodeID) struct{} { return struct{}{} }
 
 // outliveController lets the membership group go on if one of its two voters is lost for good, as no controller could
 // decide that. The vote goes to a third replica that is up, or else to newcomer unless that is 0. It reports whether newcomer is needed.
-func (c *Cluster) outliveController(ctx context.Context, lost func(survivor, other NodeID) bool, newcomer NodeID) (needed bool) {
+func (c *Cluster) outliveController(ctx context.Context, lost func(p *picture, survivor, other NodeID) bool, newcomer NodeID) (needed bool) {
 	p := c.survey(ctx, c.view.Load().layout, noBriefing)
 	slot := p.metaSlot()
 	if p.groups[slot] != nil {
@@ -168,12 +185,12 @@ func (c *Cluster) outliveController(ctx context.Context, lost func(survivor, oth
 	}
 	for id, r := range p.reports {
 		for _, g := range r.Pairs {
-			g.Heir = cmp.Or(p.heir(slot, p.Place[slot], id), newcomer)
+			g.Heir = cmp.Or(p.heirOf(g, id), newcomer)
 			switch {
 			case g.Slot != slot || g.Heir == id:
 			case g.Other == newcomer:
 				needed = true
-			case p.reports[g.Other] == nil && lost(id, g.Other) && g.Heir != 0:
+			case p.reports[g.Other] == nil && lost(p, id, g.Other) && g.Heir != 0:
 				needed = needed || g.Heir == newcomer
 				c.own.order.CallEach(ctx, []NodeID{id}, func(NodeID) order { return order{Version: r.Version, Survive: []pair{g}} })
 			}
@@ -182,23 +199,25 @@ func (c *Cluster) outliveController(ctx context.Context, lost func(survivor, oth
 	return needed
 }
 
-// removes reports whether this node has been told to remove a survivor's partner.
-func (c *Cluster) removes(survivor, other NodeID) bool {
-	for id := range c.removing.Range {
-		if *id.(*NodeID) == other {
-			return !c.view.Load().leaving(survivor)
-		}
-	}
-	return false
+// outliveRemoved is outliveController for a node that the operator removes. That one may only be cut off, and be
+// told to remove its partner. So most of the group's replicas must be in reach, which they can be on one side only.
+func (c *Cluster) outliveRemoved(ctx context.Context, removed NodeID) {
+	c.outliveController(ctx, func(p *picture, survivor, other NodeID) bool {
+		return other == removed && !p.leaving(survivor) && p.reachesMembership()
+	}, 0)
 }
 
-// outlivePredecessor gives a newcomer the vote of one whose address it has taken, or that is being removed. A replaced
+func (p *picture) reachesMembership() bool {
+	return most(p.Place[p.metaSlot()], p.up)
+}
+
+// outlivePredecessor gives a newcomer the vote of one whose address it has taken. A replaced
 // node cannot do the same: it has stopped, and after a start must hear its partner.
 func (c *Cluster) outlivePredecessor(ctx context.Context, newcomer member) (needed bool) {
-	replaced := func(survivor, id NodeID) bool {
+	replaced := func(_ *picture, _, id NodeID) bool {
 		// An earlier newcomer may have been lost before the layout had its address.
 		addr, _, _ := directory{c}.Reach(id)
-		return addr == newcomer.Addr || addr == "" || c.removes(survivor, id)
+		return addr == newcomer.Addr || addr == ""
 	}
 	if within(&c.briefed, lonelyAfter) {
 		return false
@@ -209,20 +228,20 @@ func (c *Cluster) outlivePredecessor(ctx context.Context, newcomer member) (need
 
 // missedProblems tells the operator which silent nodes some groups cannot do without.
 func (p *picture) missedProblems() (problems []string) {
-	missed, heirless := map[NodeID]int{}, map[NodeID]bool{}
-	for id, r := range p.reports {
+	missed, stranded := map[NodeID]int{}, map[NodeID]bool{}
+	for _, r := range p.reports {
 		for _, g := range r.Pairs {
 			if p.groups[g.Slot] == nil && p.reports[g.Other] == nil {
 				missed[g.Other]++
-				heirless[g.Other] = heirless[g.Other] || g.Slot == p.metaSlot() && p.heir(g.Slot, p.Place[g.Slot], id) == 0
+				stranded[g.Other] = stranded[g.Other] || g.Slot == p.metaSlot() && !p.reachesMembership()
 			}
 		}
 	}
 	for _, m := range p.Nodes {
 		if missed[m.ID] > 0 && !p.lost(m.ID) {
 			cure := "start it, replace its disk or remove it"
-			if heirless[m.ID] {
-				cure = "start it, replace its disk, or start another node and then remove it"
+			if stranded[m.ID] {
+				cure = "start it, start an empty node at its address, or switch it off for good and run `atmirror cluster recover`"
 			}
 			problems = append(problems, fmt.Sprintf("%d replica groups have only two voters, and wait for %s: %s", missed[m.ID], m.name(), cure))
 		}

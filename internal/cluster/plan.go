@@ -56,18 +56,20 @@ func (pl *planner) count(slot int, id NodeID, n int) {
 }
 
 // callOff ends the moves to a node that is dead, or down and being removed, which would keep their groups from
-// ever being calm. The replica that it was to replace stays.
+// ever being calm. The replica that it was to replace stays. So does one that may have to outlive a dead voter
+// (pairs.go), although the group's leader has yet to step down.
 func (pl *planner) callOff(slot int) {
 	g := pl.groups[slot]
 	for _, id := range slices.Clone(pl.place[slot]) {
-		if !pl.lost(id) && !pl.dead(id) || slices.Contains(g.Voters, id) {
+		votes := slices.Contains(g.Voters, id)
+		if !pl.lost(id) && !pl.dead(id) || votes && len(g.Voters) > 2 && !g.Changing {
 			continue
 		}
 		if voter := pl.unplacedVoter(slot); voter != 0 {
 			pl.place[slot][slices.Index(pl.place[slot], id)] = voter
 			pl.count(slot, id, -1)
 			pl.count(slot, voter, 1)
-		} else if !pl.dead(id) && !pl.shed(slot, id) {
+		} else if !votes && !pl.dead(id) && !pl.shed(slot, id) {
 			pl.move(slot, id, pl.candidate(slot, id, true))
 		}
 	}

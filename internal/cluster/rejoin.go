@@ -26,6 +26,7 @@ func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
 	if c.pool == nil {
 		return nil, nil
 	}
+	c.readPledge()
 	if len(c.view.Load().Nodes) == 1 {
 		syncx.Sleep(ctx, claimWait)
 	}

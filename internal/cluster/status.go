@@ -165,7 +165,7 @@ func (p *picture) status() Status {
 			if r.Health.DiskFull {
 				problem("%s has a full disk", n.Name)
 			}
-			if awaited := slices.DeleteFunc(slices.Clone(r.Awaited), p.up); len(awaited) > 0 && leaderless > 0 {
+			if awaited := slices.DeleteFunc(slices.Clone(r.Awaited), p.up); len(awaited) > 0 && slices.Contains(p.groups, nil) {
 				problem("%s has restarted, and does not vote until it hears from %s, or is told to trust its disk", n.Name, strings.Join(p.names(awaited...), ", "))
 			}
 		} else if err := p.errs[m.ID]; err != nil {

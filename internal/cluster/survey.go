@@ -171,9 +171,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		if s.Leading {
 			r.Led = append(r.Led, c.describe(slot, s))
 		}
-		for _, other := range missedPartners(s) {
-			r.Pairs = append(r.Pairs, pair{Slot: slot, Other: other})
-		}
+		r.Pairs = append(r.Pairs, v.pairsOf(s, c.id)...)
 		r.Awaited = append(r.Awaited, nodeIDs(s.WaitingFor)...)
 	}
 	slices.Sort(r.Awaited)

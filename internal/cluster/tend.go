@@ -85,6 +85,12 @@ func (c *Cluster) take(ctx context.Context, group uint16, s step) error {
 	case stepAdd:
 		return c.host.AddLearner(ctx, group, node)
 	case stepPromote:
+		// A pledge is renewed while a node leaves. Its copy was placed before that, so any disk with the pledge waits to hear it.
+		if status, _ := c.host.Status(group); len(status.Voters) == 1 && !c.view.Load().leaving(s.node) {
+			if err := c.awaitPledge(ctx); err != nil {
+				return err
+			}
+		}
 		return c.host.Promote(ctx, group, node, uint64(s.replace))
 	case stepDemote:
 		return c.host.Demote(ctx, group, node)

@@ -96,7 +96,7 @@ var absenceStories = []struct {
 
 func (m *machine) asHeir(group uint16) Heir {
 	s := m.status(group)
-	return Heir{Node: m.up().ID(), Term: s.Term, Last: s.Last}
+	return Heir{Node: m.up().ID(), Term: s.Term, Commit: s.Commit, Last: s.Last}
 }
 
 // isolateOnly cuts one machine off, and joins the others in the same moment.

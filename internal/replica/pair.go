@@ -19,8 +19,8 @@ var errNoSurvivor = errors.New("replica: this replica is not known to hold all t
 
 // Heir is the node that is to get a lost voter's vote, and how far its replica has come, if it has one.
 type Heir struct {
-	Node, Term uint64
-	Last       raftlog.Position
+	Node, Term, Commit uint64
+	Last               raftlog.Position
 }
 
 // Survive takes a lost partner's vote away, and gives it to heir. Nothing is served or confirmed until
@@ -83,8 +83,8 @@ func (g *group) holdsAllMidMove(lost uint64, heir Heir) bool {
 	if slices.Contains(g.members.Outgoing, g.host.id) {
 		return end.Index == 0 || isOtherEnd && heir.Last.Before(end)
 	}
-	// A later term there may be that of its own going on.
-	return end.Index != 0 && (len(others) == 0 || isOtherEnd && !heir.Last.Before(end) && heir.Last.Term <= g.last.Term)
+	wentOn := heir.Last.Term > g.last.Term && heir.Commit > end.Index
+	return end.Index != 0 && (len(others) == 0 || isOtherEnd && !heir.Last.Before(end) && !wentOn)
 }
 
 // nextChange finds the first change of members that is not known to be committed. Its index is 0 if there is none.

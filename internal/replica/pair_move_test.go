@@ -12,7 +12,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 )
 
 // rationed loses all that goes to a node after so many more batches.
@@ -46,6 +49,22 @@ func TestOneEndOfAMoveOutlivesTheOtherVoter(t *testing.T) {
 	}
 }
 
+// checkALaterTermAtTheOldEnd supposes that the lost leader was elected once more, and that only the old end has that term's first entry.
+func checkALaterTermAtTheOldEnd(t *testing.T, lost uint64, from, to *machine) {
+	old, own := from.status(0), to.status(0)
+	if !own.Changing || own.Commit == own.Last.Index || old.Last != own.Last {
+		return
+	}
+	heir := Heir{Node: from.up().ID(), Commit: old.Commit, Last: raftlog.Position{Term: old.Term + 1, Index: old.Last.Index + 1}}
+	g := to.up().group(0)
+	require.NoError(t, g.await(t.Context(), func() (bool, error) {
+		assert.True(t, g.holdsAllMidMove(lost, heir))
+		heir.Commit = heir.Last.Index
+		assert.False(t, g.holdsAllMidMove(lost, heir), "the old end has gone on")
+		return true, nil
+	}))
+}
+
 func loseTheLeaderMidMove(t *testing.T, toOld, toNew int, newFirst bool) {
 	net, links := newNetwork(t), new(rationed)
 	net.configure = func(cfg *Config) { links.Transport, cfg.Transport = cfg.Transport, links }
@@ -73,6 +92,7 @@ func loseTheLeaderMidMove(t *testing.T, toOld, toNew int, newFirst bool) {
 	defer cancel()
 	_ = lost.up().Promote(ctx, 0, ends[1].up().ID(), ends[0].up().ID()) // It gets as far as its batches allow.
 	crash(killed, lost)
+	checkALaterTermAtTheOldEnd(t, id, ends[0], ends[1])
 	if newFirst {
 		slices.Reverse(ends)
 	}
@@ -80,7 +100,7 @@ func loseTheLeaderMidMove(t *testing.T, toOld, toNew int, newFirst bool) {
 		ends[0].up().wait(4 * silentTicks)
 		var heirs []Heir // Both orders rest on one survey.
 		for _, m := range ends {
-			heirs = append(heirs, Heir{Node: m.up().ID(), Term: m.status(0).Term, Last: m.status(0).Last})
+			heirs = append(heirs, Heir{Node: m.up().ID(), Term: m.status(0).Term, Commit: m.status(0).Commit, Last: m.status(0).Last})
 		}
 		for i, m := range ends {
 			if err := m.up().Survive(t.Context(), 0, id, heirs[1-i]); err != nil {

@@ -13,6 +13,20 @@ func TestZoneSeeds(t *testing.T) { playSeeds(t, "TestZoneChild", (defaultSeeds()
 
 func TestZoneChild(t *testing.T) { playPlan(t, drawZoneOutage) }
 
+func TestFiveCopiesSeeds(t *testing.T) { playSeeds(t, "TestFiveCopiesChild", (defaultSeeds()+49)/50) }
+
+// TestFiveCopiesChild plays the next zone outage in which one of five copies is wiped, which few seeds draw.
+func TestFiveCopiesChild(t *testing.T) {
+	playPlan(t, func(seed uint64) Plan {
+		for seed *= 1000; ; seed++ {
+			p := drawZoneOutage(seed)
+			if p.Machines.Replicas == 5 && slices.ContainsFunc(p.Scenario.Steps, func(s scenario.Step) bool { return s.Do == "wipe" && s.Node != "" }) {
+				return p
+			}
+		}
+	})
+}
+
 // drawZoneOutage takes zone a away, and from 15 s later harms the other nodes one at a time.
 // The mirror must converge after each, while the zone is still out and with no operator.
 // Five copies are then down to a bare majority, and must converge once the zone is back.
@@ -34,13 +48,16 @@ func drawZoneOutage(seed uint64) Plan {
 			{Do: oneOf(d, "kill", "power-cut", "stop", "old-disk", "old-disk", "wipe"), Node: strconv.Itoa(node), For: d.upTo(oneOf(d, 2*second, 12*second))},
 			{Do: "wait", For: 15 * second},
 		}
-		// That would take trust-disk: see cluster.TestFiveCopiesLoseADiskWhileTwoAreDown.
-		if p.Machines.Replicas != 5 || harm[0].Do != "wipe" {
-			s.Steps = append(s.Steps, harm...)
-		}
+		s.Steps = append(s.Steps, harm...)
 		if p.Machines.Replicas == 5 {
+			s.Steps = append(s.Steps, scenario.Step{Do: "start", Zone: "a"})
+			if harm[0].Do == "wipe" { // See cluster.TestFiveCopiesLoseADiskWhileTwoAreDown.
+				s.Steps = append(s.Steps, scenario.Step{Do: "trust-disk", After: 15 * second})
+				// The stop must fit in the window, or the relay loses frames that no fault accounts for.
+				s.Network.Relay.ReplayBytes = max(s.Network.Relay.ReplayBytes, 32<<20)
+			}
 			whole := []scenario.Step{{Do: "await-ready"}, {Do: "await-balanced"}}
-			s.Steps = slices.Concat(s.Steps, []scenario.Step{{Do: "start", Zone: "a"}}, whole,
+			s.Steps = slices.Concat(s.Steps, whole,
 				[]scenario.Step{{Do: outage[0].Do, Node: "0"}, outage[1]}, harm, []scenario.Step{{Do: "await-ready"}, {Do: "start", Node: "0"}}, whole, outage)
 		}
 		s.Steps = append(s.Steps, scenario.Step{Do: "await-ready"})

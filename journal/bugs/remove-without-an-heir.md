@@ -6,8 +6,12 @@
 
 **Cause.** The membership group gave a removed voter's vote only to a node that was in its place already.
 
-**Fix.** While a `remove` waits, a node that asks to join can be the heir. Status says to start one if no heir is up. This also serves a cluster of two.
+**First fix, undone.** While a `remove` waited, a node that asked to join could be the heir. An operator who started a machine on each side of a partition, and removed each side from the other, then got two clusters.
+A survivor cannot tell a dead partner from one that is cut off, so any rule that serves both of a pair alike has that hole. Letting only the lower id go on would be safe, but would work for half of all operators.
 
-**Cost.** An operator who starts a machine on each side of a partition, and removes each side from the other, now gets two clusters. Going on with no heir was rejected, since two commands alone would then do that.
+**Fix.** `remove` hands a membership vote over only if most of that group's replicas are in reach. That also closes an older hole, in which each voter of five nodes found a different third.
+Otherwise status advises what does work: an empty node at the same address, or `cluster recover`.
 
-**Test.** `cluster.TestALostVoterIsRemovedBesideANewMachineWhileTheThirdIsDown`.
+**Cost.** The last node up, with a new machine at a new address, needs a recovery, as it did at 45b8896.
+
+**Tests.** `cluster.TestTheSidesOfAPartitionCannotRemoveEachOther` and `virtual.TestTheAdviceToTheLastNodeWorks`.

@@ -70,6 +70,7 @@ var actions = map[string]action{
 	"roll-back":      (*run).install,
 	"raise-version":  (*run).raiseVersion,
 	"raise-too-soon": (*run).raiseTooSoon,
+	"trust-disk":     (*run).trustDisks,
 	"inject":         func(r *run, _ context.Context, s Step) error { return r.net.Inject(*s.Fault) },
 }
 
