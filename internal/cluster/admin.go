@@ -147,9 +147,11 @@ func (ch change) apply(l *layout) error {
 // Drain returns when that is done. If ctx ends first, the work goes on.
 func (c *Cluster) Drain(ctx context.Context, node string) error {
 	var stuck error
-	began := time.Now()
+	hopeful := time.Now() // when nothing last stood in the way
 	err := c.administer(ctx, changeDrain, node, func(p *picture, id NodeID) bool {
-		if why := p.whyUndrainable(id); why != "" && time.Since(began) > releaseWait {
+		if why := p.whyUndrainable(id); why == "" {
+			hopeful = time.Now()
+		} else if time.Since(hopeful) > releaseWait {
 			stuck = fmt.Errorf("%s %w: %s, and drain it again", node, ErrStillNeeded, why)
 			return true
 		}

@@ -29,16 +29,16 @@ func (c *Cluster) Fitness() fitness.Verdict {
 // muteAfter leaves time to find a detour.
 const muteAfter = 3 * time.Second
 
-// watchOwnCalls finds out whether this node can call anyone, which the controller's calls to it do not show.
+// watchOwnCalls finds out whether this node can call the controller or most of the members, which the controller's calls to it do not show.
 func (c *Cluster) watchOwnCalls() {
-	answers := func(addrs []string) bool {
-		return slices.ContainsFunc(c.greet(c.ctx, addrs), func(g greeting) bool { return g.err == nil })
+	answers := func(addrs ...string) int {
+		return len(slices.DeleteFunc(c.greet(c.ctx, addrs), func(g greeting) bool { return g.err != nil }))
 	}
 	var failing time.Time // since when
 	for c.pool != nil && syncx.Sleep(c.ctx, 2*greetEvery) {
 		controller := c.Locate(c.view.Load().metaSlot()).Leader
 		addr, _, err := directory{c}.Reach(controller)
-		if controller == c.id || !within(&c.briefed, muteAfter) || err == nil && answers([]string{addr}) || answers(c.otherAddrs()) || c.Size() == 1 {
+		if controller == c.id || !within(&c.briefed, muteAfter) || err == nil && answers(addr) > 0 || 2*(1+answers(c.otherAddrs()...)) > c.Size() {
 			failing = time.Time{}
 		} else if failing.IsZero() {
 			failing = time.Now()

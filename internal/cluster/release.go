@@ -53,6 +53,23 @@ func (p *picture) whyUndrainable(id NodeID) string {
 				return fmt.Sprintf("its copies cannot move while %s is down. Start or remove that node", p.names(away)[0])
 			}
 		}
+		if taker := p.awaitedTaker(slot, id); taker != 0 {
+			return fmt.Sprintf("its copies are to go to %s, which is down. Start or remove that node", p.names(taker)[0])
+		}
 	}
 	return ""
+}
+
+// awaitedTaker returns the silent node for which the planner keeps a copy waiting, as no other would spread it as well, or 0.
+func (p *picture) awaitedTaker(slot int, from NodeID) NodeID {
+	place, zones := p.Place[slot], p.zoning()
+	takers := slices.DeleteFunc(slices.Clone(p.Nodes), func(m member) bool { return m.Dead || m.Draining || slices.Contains(place, m.ID) })
+	if len(takers) == 0 || !slices.Contains(place, from) {
+		return 0
+	}
+	rank := func(m member) int { return 2*zones.neighbours(m.ID, place, from) + oneIf(!p.up(m.ID)) }
+	if best := slices.MinFunc(takers, func(a, b member) int { return rank(a) - rank(b) }); !p.up(best.ID) {
+		return best.ID
+	}
+	return 0
 }

@@ -51,6 +51,7 @@ func TestOneEndOfAMoveOutlivesTheOtherVoter(t *testing.T) {
 
 // checkALaterTermAtTheOldEnd supposes that the lost leader was elected once more, and that only the old end has that term's first entry.
 func checkALaterTermAtTheOldEnd(t *testing.T, lost uint64, from, to *machine) {
+	from.up().wait(4 * silentTicks)
 	old, own := from.status(0), to.status(0)
 	if !own.Changing || own.Commit == own.Last.Index || old.Last != own.Last {
 		return

@@ -73,6 +73,9 @@ func (f *brakingFile) Write(p []byte) (int, error) {
 	case f.fs.brake.on.Load():
 		f.err = pebble.ErrCancelledCompaction
 	case f.unclaimed >= claimBytes:
+		for began := time.Now(); f.fs.room.awaitsDeletions(f.unclaimed) && !f.fs.brake.on.Load() && time.Since(began) < compactionLingers; {
+			time.Sleep(20 * time.Millisecond)
+		}
 		f.err, f.unclaimed = f.fs.room.claim(f.name, f.unclaimed), 0
 	}
 	if f.err != nil {

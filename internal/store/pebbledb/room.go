@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,6 +30,8 @@ type room struct {
 	dir     string
 	reserve func(vfs.DiskUsage) uint64 // nil sets no limit
 
+	endedAt atomic.Int64 // when a job last did, in Unix nanoseconds
+
 	mu        sync.Mutex
 	outputs   map[string]output // of the running compactions, by path
 	refusedAt time.Time
@@ -52,6 +55,7 @@ func (r *room) created(job int, reason, path string) {
 func (r *room) ended(job int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.endedAt.Store(time.Now().UnixNano())
 	r.ending.Note(r.held(), compactionLingers)
 	maps.DeleteFunc(r.outputs, func(_ string, o output) bool { return o.job == job })
 }
@@ -64,11 +68,27 @@ func (r *room) claim(path string, bytes int) error {
 	if o, known := r.outputs[path]; known {
 		r.outputs[path] = output{o.job, o.bytes + uint64(bytes)}
 	}
-	if free >= reserve/2 || r.held() < free {
+	if r.fits(free, reserve, 0) {
 		return nil
 	}
 	r.refusedAt = time.Now()
 	return ErrNoRoom
+}
+
+// fits reports whether the running compactions may have written so much more. mu is held.
+func (r *room) fits(free, reserve uint64, more int) bool {
+	return free >= reserve/2 || r.held()+uint64(more) < free
+}
+
+// awaitsDeletions reports whether a claim would fail while the files of an earlier job may yet be deleted.
+func (r *room) awaitsDeletions(bytes int) bool {
+	if time.Since(time.Unix(0, r.endedAt.Load())).Abs() >= compactionLingers {
+		return false
+	}
+	free, reserve := r.free()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.fits(free, reserve, bytes)
 }
 
 // held is what the running compactions have written. mu is held.

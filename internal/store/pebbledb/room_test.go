@@ -3,6 +3,7 @@ package pebbledb
 import (
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -19,15 +20,11 @@ import (
 type smallDisk struct {
 	vfs.FS
 	size, least atomic.Int64
+	lateBy      atomic.Int64           // how long the deletion of a blob file takes
 	compacting  atomic.Pointer[func()] // is called as a compaction creates a file
 }
 
 func (d *smallDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == rewriteCategory {
-		// Pebble deletes a job's inputs in the background, and begins the next job at once. Virtual
-		// time passes only once they are gone, so the room that this job finds is not left to chance.
-		time.Sleep(time.Microsecond)
-	}
 	if fn := d.compacting.Load(); fn != nil && category == compactionCategory {
 		(*fn)()
 	}
@@ -53,6 +50,9 @@ func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func (d *smallDisk) Remove(name string) error {
+	if strings.HasSuffix(name, blobSuffix) {
+		time.Sleep(time.Duration(d.lateBy.Load()))
+	}
 	d.least.Store(min(d.least.Load(), d.free()))
 	return d.FS.Remove(name)
 }
@@ -166,6 +166,7 @@ func TestAPassFitsItsStepsToTheDisk(t *testing.T) {
 		defer disk.compacting.Store(nil)
 		synctest.Wait()
 		disk.leave(reserve + 16<<20)
+		disk.lateBy.Store(int64(100 * time.Millisecond)) // Pebble begins the next job before the last one's inputs are gone.
 
 		require.NoError(t, o.Eraser.BeginWipe(t.Context(), db, Wipes{Doing: map[int]uint32{0: 1}}))
 		for turn := 0; readOwn[erasure](db, erasureKey).From != nil; turn++ {
@@ -177,7 +178,7 @@ func TestAPassFitsItsStepsToTheDisk(t *testing.T) {
 			time.Sleep(time.Minute)
 			write()
 			require.NoError(t, db.Flush())
-			time.Sleep(time.Millisecond) // The rewrites end.
+			time.Sleep(compactionLingers) // The rewrites end.
 		}
 		require.NoError(t, o.Eraser.AwaitPass(t.Context(), db, ReadWipes(db), unhurried))
 		require.Less(t, disk.used(), int64(rows*valueBytes*21/20))
