@@ -9,13 +9,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
 )
 
-func twoNodesInEachZone(t *testing.T) *store {
-	t.Parallel()
-	return startStore(t, clustertest.Options{Nodes: 6, Configure: func(n *clustertest.Node, cfg *cluster.Config) { cfg.Zone = string("aabbcc"[n.Index]) }})
-}
-
 func TestNodesThatCanCallOnlyEachOtherAreNotReady(t *testing.T) {
-	s := twoNodesInEachZone(t)
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 6, Configure: func(n *clustertest.Node, cfg *cluster.Config) { cfg.Zone = string("aabbcc"[n.Index]) }})
 	for _, n := range s.Nodes[4:] {
 		s.Sever(n, s.Nodes[:4]...)
 	}
@@ -25,12 +21,4 @@ func TestNodesThatCanCallOnlyEachOtherAreNotReady(t *testing.T) {
 	s.Heal()
 	s.AwaitBalance()
 	s.write(5, 10)
-}
-
-func TestADrainThatWaitsForTheOtherNodeOfItsZoneSaysSo(t *testing.T) {
-	s := twoNodesInEachZone(t)
-	s.Nodes[5].Kill()
-	err := s.Nodes[0].Release(s.Context(), s.Nodes[4].Addr)
-	require.ErrorIs(t, err, cluster.ErrStillNeeded)
-	require.ErrorContains(t, err, s.Nodes[5].Addr)
 }

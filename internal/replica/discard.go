@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -8,6 +9,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -57,12 +60,35 @@ func (g *group) excise() error {
 	if err := h.outlastViews(g.ctx, g.id); err != nil {
 		return err
 	}
+	if g.id == MetaGroup {
+		return h.exciseMembership(g.ctx)
+	}
 	for _, span := range dataSpans(g.id) {
 		if err := db.Excise(g.ctx, span); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// exciseMembership takes this package's own rows too, which share a block with the data, and puts them back in the same step.
+func (h *Host) exciseMembership(ctx context.Context) error {
+	db, path := h.cfg.DB, h.tablePath(MetaGroup, 0)
+	state, err := readApplied(db, MetaGroup)
+	if err != nil {
+		return err
+	}
+	f, err := h.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	table := sstable.NewWriter(tableFile{f, bufio.NewWriter(f)}, sstable.WriterOptions{TableFormat: db.TableFormat(), MergerName: "nullptr"})
+	set := func(name byte, value any) error { return table.Set(ownKey(MetaGroup, name), encode(value)) }
+	if err := errors.Join(set(keyNode, h.id), set(keyState, state), set(keyExtent, true), table.Close()); err != nil {
+		return err
+	}
+	_, err = db.IngestAndExcise(ctx, []string{path}, nil, nil, pebble.KeyRange{Start: ownKey(MetaGroup, 0), End: dataSpans(MetaGroup)[0].End})
+	return err
 }
 
 // outlastViews returns once all that has been deleted so far is so on disk, and in every open view.

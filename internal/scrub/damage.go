@@ -208,6 +208,7 @@ func (sv *Service) probeFiles() {
 		case info := <-sv.cfg.Reports.files:
 			sv.probing.Store(true)
 			sv.wg.Go(func() { sv.cutOut(info) })
+			sv.badFile.Raise()
 			for s := range sv.cfg.Cluster.Shards() {
 				if store.Shard(s).Overlaps(info) {
 					due[s] = true

@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // Config is what the scrub needs of its node.
@@ -60,14 +61,15 @@ type Service struct {
 	hurrying map[int]bool    // the running check was begun that way; belongs to checkRoots
 	rebuilt  map[int]rebuild // belongs to treatReports
 
-	probing atomic.Bool // while probeFiles has shards to read
+	badFile syncx.Signal // wakes healMembership
+	probing atomic.Bool  // while probeFiles has shards to read
 
 	records, rebuilds, marked, mended atomic.Int64
 }
 
 // New must be called before the cluster starts. The service lasts as long as ctx.
 func New(ctx context.Context, cfg Config) *Service {
-	sv := &Service{cfg: cfg, ctx: ctx, turn: make(chan none, 1), hurrying: map[int]bool{}, rebuilt: map[int]rebuild{}}
+	sv := &Service{cfg: cfg, ctx: ctx, turn: make(chan none, 1), badFile: syncx.NewSignal(), hurrying: map[int]bool{}, rebuilt: map[int]rebuild{}}
 	sv.examined = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.examine", sv.examine)
 	sv.readWhole = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.read", sv.readsWhole)
 	return sv
@@ -80,6 +82,7 @@ func (sv *Service) Run() {
 	sv.wg.Go(sv.treatReports)
 	sv.wg.Go(sv.probeFiles)
 	sv.wg.Go(sv.withdrawReports)
+	sv.wg.Go(sv.healMembership)
 	sv.wg.Wait()
 }
 

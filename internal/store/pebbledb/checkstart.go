@@ -16,7 +16,7 @@ func (c *Cache) CheckStart(ctx context.Context, db *pebble.DB) error {
 	if err != nil { // Pebble may have replaced the manifest meanwhile.
 		err = c.checkDescription()
 	}
-	return errors.Join(err, c.checkMembership(ctx, db))
+	return errors.Join(err, c.CheckMembership(ctx, db))
 }
 
 func (c *Cache) checkDescription() error {
@@ -39,7 +39,8 @@ func membershipTables(db *pebble.DB) ([]pebble.SSTableInfo, error) {
 	return slices.Concat(levels...), err
 }
 
-func (c *Cache) checkMembership(ctx context.Context, db *pebble.DB) (err error) {
+// CheckMembership reads the files that hold the membership group's rows.
+func (c *Cache) CheckMembership(ctx context.Context, db *pebble.DB) (err error) {
 	// It keeps most tables from being deleted. For the others, the caller tries again.
 	rows, err := db.NewIter(&pebble.IterOptions{LowerBound: ownRows.End, UpperBound: endOfKeys})
 	if err != nil {

@@ -166,7 +166,7 @@ func TestAPassFitsItsStepsToTheDisk(t *testing.T) {
 		defer disk.compacting.Store(nil)
 		synctest.Wait()
 		disk.leave(reserve + 16<<20)
-		disk.lateBy.Store(int64(100 * time.Millisecond)) // Pebble begins the next job before the last one's inputs are gone.
+		disk.lateBy.Store(int64(2 * time.Second)) // Pebble begins the next job before the last one's inputs are gone.
 
 		require.NoError(t, o.Eraser.BeginWipe(t.Context(), db, Wipes{Doing: map[int]uint32{0: 1}}))
 		for turn := 0; readOwn[erasure](db, erasureKey).From != nil; turn++ {
