@@ -62,7 +62,7 @@ Letting A and C go on by themselves once B is `dead` would mend that row. But B'
 ## The model, and two wrong guesses
 
 `replica/model_test.go` tries every order of elections, appends, commits and joint changes among three nodes, with one write and one fault at any moment: a rollback to any beginning of the log, or a node lost for good.
-It shares the quorum arithmetic with the real code, and restates the rest. It has no snapshots, no clones and no messages that arrive late, and it does not cover five voters.
+It shares the quorum arithmetic with the real code, and restates the rest. It has no snapshots, no clones and no messages that arrive late, and it does not cover five voters. [A second model](#the-larger-model) has all of those but clones.
 
 | Terms (with a lost node) | Entries | States with an old disk | With a lost node |
 |---|---|---|---|
@@ -97,3 +97,39 @@ Suppose that A and B are the voters, and that A may go on with C once B is silen
 A and B now hold and hear just what they would after a plain restart of A while C is away. If they go on, one old disk has lost a write. If they wait, so does every such restart.
 A refused connection does not prove that B has ended, since a firewall or a proxy gives the same. A lease on B's word would trust a clock, and make a slow reboot wait.
 So the stop stays, and `cluster.TestAPairThatLosesAVoterGoesOnWithTheThirdNode` is expected to fail.
+
+## The larger model
+
+`replica/walkmodel_test.go` has three or five voters, snapshots, pins, partitions, and messages that are lost, late or repeated. It is too large to exhaust, so it makes random walks of 400 steps, with any number of
+restarts and of old disks in turn. After each walk the group must commit with all up, and again with one node away and another on its first disk. The real rules kept every write in 1,000 walks for each size.
+
+| Planted mistake | Walks of 1,000 that found it |
+|---|---|
+| An answer to an earlier run is taken | 14 |
+| A snapshot older than the commit index is taken | 14 |
+| Of five, a leader vouches without confirming its lead | 1, too few to keep as a test |
+
+The first walks found few mistakes. Messages were late by only a few steps, and an old disk seldom came back on the other side of a partition.
+
+### K120, tried again
+
+The rule was built in the model with every advantage: the third node has a perfect memory, lets only one of the pair go on, and gets the log at once.
+
+| Rule | Walks that lose a write | A restart while C is away | B dies, and C is back |
+|---|---|---|---|
+| Today's | 0 | Goes on | Waits |
+| The survivor goes on with C | **20** | Goes on | Goes on |
+| The same, and a restart also hears C | 0 | Waits | Goes on |
+
+No other rule can do better, by the story above: A and B cannot tell the first column's run from the second's. The last row is 137e834's behaviour, whose stop needs only one restart.
+A farewell from a node that stops cleanly would be proof that it has ended, but K120's node is killed.
+
+### Five copies with two away
+
+The same story holds with three nodes in place of two. A restart that excuses the silent pair lost a write in 4 walks of 1,000. So `TestZoneSeeds` cannot ask, as it did at 45b8896, that five copies ride out
+a third fault while a zone is out: that release did so by writing on two disks. Four voters would ride out the restart, but would bring K120's stop to five copies, and would still not ride out a wipe.
+
+### K121
+
+In its case one copy is up, beside an empty node. Two could go on only if the empty node had been given its vote before the second fault, and so before it had any data.
+Raft allows that, and the rule that an empty disk catches up before it votes does not. It would not shorten the stop either while the lost voter is only restarting, since a write needs a second whole copy. It was not built.

@@ -3,8 +3,6 @@ package cluster_test
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
 )
