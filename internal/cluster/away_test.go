@@ -125,7 +125,7 @@ func TestFiveCopiesLoseADiskWhileTwoAreDown(t *testing.T) {
 	// Its start returns only once a majority has admitted it.
 	ctx, admitted := s.Context(), make(chan error, 1)
 	go func() { admitted <- s.Nodes[2].TryStart(ctx) }()
-	s.requireNoWrite(0)
+	s.requireNoWrite()
 	for _, n := range s.Nodes[3:] {
 		n.Start()
 	}

@@ -43,10 +43,10 @@ func rolledBackToAlone(t *testing.T) (*store, *clustertest.Node) {
 	return s, first
 }
 
-func (s *store) requireNoWrite(node int) {
+func (s *store) requireNoWrite() {
 	ctx, cancel := context.WithTimeout(s.Context(), 2*time.Second)
 	defer cancel()
-	require.Error(s.t, s.put(ctx, node), "the old disk has acknowledged a write by itself")
+	require.Error(s.t, s.put(ctx, 0), "the old disk has acknowledged a write by itself")
 	s.written.Add(-1)
 }
 
@@ -58,7 +58,7 @@ func TestADiskFromWhenTheNodeWasAloneRemembersThatItIsNot(t *testing.T) {
 	s.Nodes[1].Kill()
 	s.Nodes[2].Kill()
 	first.Start()
-	s.requireNoWrite(0)
+	s.requireNoWrite()
 	s.StartAll()
 	s.AwaitBalance()
 	s.requireAll(0)
@@ -71,7 +71,7 @@ func TestADiskFromWhenTheNodeWasAloneAndNoPeerInReach(t *testing.T) {
 	s.Nodes[2].Kill()
 	s.ListAll()
 	first.Start()
-	s.requireNoWrite(0)
+	s.requireNoWrite()
 	require.ErrorContains(t, first.CanServe(), "the disk may be an old copy")
 	s.StartAll()
 	s.AwaitBalance()
@@ -166,7 +166,7 @@ func TestADiskFromWhenTheOnlyOtherMemberWasDead(t *testing.T) {
 		defer s.ListAll()
 		return []*clustertest.Node{s.Add(), s.Add()}
 	})
-	s.requireNoWrite(0)
+	s.requireNoWrite()
 	require.ErrorContains(t, s.Nodes[0].CanServe(), "the disk may be an old copy")
 	for _, n := range later {
 		n.Start()
@@ -182,7 +182,7 @@ func TestADiskFromBeforeGrowthAtTheSameAddresses(t *testing.T) {
 		}
 		return s.Nodes[1:]
 	})
-	s.requireNoWrite(0)
+	s.requireNoWrite()
 	require.ErrorContains(t, s.Nodes[0].CanServe(), "the disk may be an old copy")
 	for _, n := range later {
 		n.Start()
