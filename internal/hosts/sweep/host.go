@@ -239,7 +239,10 @@ func (h *Host) committed(now time.Time) {
 		h.retryNowLocked()
 	}
 	h.facts.event = now
-	h.aliveLocked()
+	failing := h.err != nil && !h.saved.Failing.IsZero()
+	if h.aliveLocked(); failing { // The next attempt can be minutes away.
+		h.saved.Failing = now
+	}
 	h.wakeAt(now)
 }
 
