@@ -370,7 +370,7 @@ func TestAConsumerThatStopsReadingHoldsLittleAndIsCharged(t *testing.T) {
 		sub, err := NewService(node).Open(memory.WithClaim(t.Context(), pool.Open()), Options{Spec: Spec{Detail: changelog.Full}})
 		require.NoError(t, err)
 		t.Cleanup(sub.Close)
-		Read(sub, passOn)
+		readAhead(sub)
 		return sub
 	}
 	roomy, tight := memory.NewPool(1<<30), memory.NewPool(65*laneBytes)
@@ -378,7 +378,7 @@ func TestAConsumerThatStopsReadingHoldsLittleAndIsCharged(t *testing.T) {
 	refused := stall(tight) // It has room for no page.
 	<-refused.Context().Done()
 	require.Positive(t, tight.Stats().Refused)
-	require.Eventually(t, func() bool { return roomy.Stats().Held > 64*laneBytes }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return roomy.Stats().Held > 64*(laneBytes+awayBytes) }, time.Minute, time.Millisecond)
 	require.Less(t, roomy.Stats().Held, int64(3*turns*memoryPerByte*pageBytes))
 }
 

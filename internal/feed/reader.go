@@ -50,6 +50,11 @@ type Reader[T any] struct {
 	inside       bool
 	turns        turnQueue
 
+	// Of the shard feeds that are away, so many are reading, and the others wait for memory to do so.
+	reading int
+	leaving []*shardFeed
+	stalled bool // none has brought a chunk since the last passOver
+
 	// These are totals over the grants that have been read.
 	readRepos, readBytes int
 
@@ -73,19 +78,14 @@ func Read[T any](sub *Subscription, render func(shard int, items []changelog.Ite
 		if len(shards) == 0 || slices.Contains(shards, l.shard) {
 			l.due, l.wake, l.lastBytes = &r.due[len(r.feeds)], r.wake, leastPageBytes
 			r.feeds, r.cursor[l.shard] = append(r.feeds, l), l.origin()
-			r.sendAway(l)
+			if sub.name == "" {
+				sub.shared.joinTail(l)
+			} else {
+				r.sendAway(l)
+			}
 		}
 	}
 	return r
-}
-
-func (r *Reader[T]) sendAway(l *shardFeed) {
-	l.away = true
-	r.sub.done.Go(func() {
-		if err := r.readPages(l); err != nil {
-			r.sub.stop(fmt.Errorf("shard %d: %w", l.shard, err))
-		}
-	})
 }
 
 // leaveTail sends a shard feed to a replica that has all that the tail has. From one that is
@@ -110,7 +110,8 @@ func (r *Reader[T]) Next(timeout <-chan time.Time) (c Chunk[T], ok bool, err err
 			r.cursor[c.Shard] = c.Next
 		}
 		if c.last {
-			c.feed.away = false
+			c.feed.away, r.reading = false, r.reading-1
+			r.startLeavers()
 			r.sub.shared.tails[c.Shard].watch(c.feed)
 			c.feed.makeDue()
 		}
@@ -134,10 +135,12 @@ func (r *Reader[T]) receive(timeout <-chan time.Time) (Chunk[T], bool, error) {
 		}
 		select {
 		case c := <-source:
+			r.stalled = false
 			return c, true, nil
 		case <-woken:
 			r.swept = 0
 		case <-r.passOver.C:
+			r.passStalled()
 			for _, l := range r.feeds {
 				l.makeDue()
 			}
@@ -156,7 +159,9 @@ func (r *Reader[T]) sweep() (Chunk[T], bool) {
 		if r.swept++; !due.Load() || l.away || l.finished {
 			continue
 		}
-		due.Store(false)
+		if due.Store(false); !r.hasJoined(l) {
+			continue
+		}
 		c := r.readTail(l, r.sub.shared.tails[l.shard].now.Load())
 		if !l.away && r.historyRead(l) {
 			l.finished = true
@@ -183,7 +188,7 @@ func (r *Reader[T]) readTail(l *shardFeed, t *tail) (c Chunk[T]) {
 		l.req.From.Log, l.loads = t.log.Head, max(l.loads, t.log.Loads)
 		r.cursor[l.shard] = l.req.From
 		r.askForRepos(l)
-	case l.req.From.Log < t.after:
+	case l.req.From.Log < t.after, l.req.From.Log < t.forked && r.sub.name != "":
 		r.leaveTail(l, t)
 	default:
 		l.req.MaxBytes = tailPageBytes

@@ -32,7 +32,7 @@ func (p *heldPage) note(page changelog.Page) error {
 func (p *heldPage) outdated(t *tail) bool {
 	if t == nil || t.log.Head <= p.checked {
 		return false
-	} else if p.checked < t.after {
+	} else if p.checked < max(t.after, t.forked) {
 		return true
 	}
 	entries := t.from(p.checked)

@@ -38,7 +38,7 @@ func stall(t *testing.T, name string, before func(*stalled)) *stalled {
 	s.node.commitAll(dids)
 	before(s)
 	s.awaitTail()
-	s.reader = Read(sub, passOn)
+	s.reader = readAhead(sub)
 	s.await(func() bool { return len(s.tail.held) == 1 })
 	return s
 }

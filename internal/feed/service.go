@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -45,13 +47,16 @@ type Service struct {
 	node Node
 	// restPatience is how long a connection waits for the next page of a large change.
 	restPatience time.Duration
+	openings     *semaphore.Weighted
 
 	mu     sync.Mutex
 	shared *shared // nil without subscriptions
 }
 
 // NewService returns the service of a node.
-func NewService(node Node) *Service { return &Service{node: node, restPatience: 15 * time.Second} }
+func NewService(node Node) *Service {
+	return &Service{node: node, restPatience: 15 * time.Second, openings: semaphore.NewWeighted(openings)}
+}
 
 // Scope returns the scope of a consumer's cursors.
 func (s *Service) Scope(name string, part Part) Scope {
@@ -70,6 +75,7 @@ type shared struct {
 	answers atomic.Int64 // to the tails' requests. A stream's messages do not count, since a node that cannot send still gets them.
 	// unanswered is raised when there has been none for a while.
 	unanswered syncx.Signal
+	newsCalls  []*semaphore.Weighted // by shard
 
 	mu   sync.Mutex
 	subs []*Subscription
@@ -111,6 +117,7 @@ func startShared(node Node) *shared {
 	sh := &shared{node: node, tails: make([]watchedTail, node.Shards()), unanswered: syncx.NewSignal()}
 	sh.ctx, sh.stop = context.WithCancelCause(context.Background())
 	for shard := range sh.tails {
+		sh.newsCalls = append(sh.newsCalls, semaphore.NewWeighted(int64(max(newsCalls/len(sh.tails), leastNewsCalls))))
 		sh.done.Go(func() { sh.saveAcks(shard) })
 	}
 	sh.done.Go(func() { sh.stop(WatchReady(sh.ctx, node)) })

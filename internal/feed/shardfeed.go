@@ -65,6 +65,7 @@ type shardFeed struct {
 
 	// concerned is a position after which nothing in the tail concerns it.
 	concerned atomic.Uint64
+	join      atomic.Int32
 
 	// These are the reader's, and may be used by anyone.
 	due  *atomic.Bool
@@ -184,6 +185,13 @@ func (r *Reader[T]) readChanges(l *shardFeed) (changelog.Page, error) {
 		defer time.AfterFunc(r.sub.service.restPatience, func() {
 			r.sub.stop(fmt.Errorf("shard %d has stopped answering in the middle of a change", l.shard))
 		}).Stop()
+	}
+	if r.sub.name == "" {
+		calls := r.sub.shared.newsCalls[l.shard]
+		if err := calls.Acquire(ctx, 1); err != nil {
+			return changelog.Page{}, err
+		}
+		defer calls.Release(1)
 	}
 	return r.sub.service.node.ReadChanges(ctx, l.shard, l.req)
 }

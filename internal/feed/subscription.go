@@ -81,7 +81,9 @@ func (s *Service) Open(ctx context.Context, o Options) (*Subscription, error) {
 	unwatch := context.AfterFunc(sub.shared.ctx, func() { sub.stop(context.Cause(sub.shared.ctx)) })
 	context.AfterFunc(sub.ctx, func() { unwatch() })
 	if o.Name != "" {
+		done := s.awaitOpening(sub.ctx)
 		sub.open(o)
+		done()
 		sub.disconnected = s.node.Connected(o.Name)
 	}
 	if err := context.Cause(sub.ctx); err != nil {
@@ -126,6 +128,14 @@ func (sub *Subscription) reserve(ctx context.Context, n int64) error {
 		sub.held.Add(n)
 	}
 	return err
+}
+
+func (sub *Subscription) reserveIfAmple(n int64) bool {
+	taken := sub.claim.TakeIfAmple(n)
+	if taken {
+		sub.held.Add(n)
+	}
+	return taken
 }
 
 func (sub *Subscription) charge(n int64) {

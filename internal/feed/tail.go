@@ -24,7 +24,9 @@ const (
 
 // tail is the end of a shard's log: all its entries from one position to log.Head. It never changes.
 type tail struct {
-	after   uint64
+	after uint64
+	// forked is where its timeline begins. Earlier entries may be lost, which only a consumer must not be sent.
+	forked  uint64
 	entries []changelog.Entry
 	size    int // of their memory
 	log     store.ChangeLog
@@ -49,6 +51,8 @@ type watchedTail struct {
 	// search. All readers of the shard wait for mu, and anyone may bring thousands of DIDs.
 	places map[*shardFeed][]int
 	woken  []*shardFeed // only to save allocations
+	// joiners wait for the next barrier. It is nil unless a goroutine makes those.
+	joiners map[*shardFeed]struct{}
 
 	// held is the pages that wait for their readers, and erasures the shard's count. followed is set once that is kept up.
 	held     map[*heldPage]struct{}
@@ -115,6 +119,7 @@ func (w *watchedTail) forget(l *shardFeed) {
 		}
 	}
 	delete(w.places, l)
+	delete(w.joiners, l)
 }
 
 // publish wakes the shard feeds that some of the new entries concern, or all after a gap.
@@ -177,7 +182,9 @@ func (w *watchedTail) extend(more changelog.Tail) error {
 		return nil
 	}
 	gap := more.After > t.log.Head || more.Log.Timeline != t.log.Timeline // Its last entries may be lost.
-	if gap {
+	if gap && more.After == t.log.Head && changelog.LastLoss(&more.Log) == changelog.LastLoss(&t.log) {
+		t.forked = more.After // Each new lead begins a timeline.
+	} else if gap {
 		t = tail{after: more.After}
 	} else if t.size > tailBytes {
 		older := (len(t.entries) + 1) / 2

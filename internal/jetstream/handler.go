@@ -13,6 +13,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/memory"
@@ -55,7 +56,8 @@ type Handler struct {
 	Node   Node
 	Logger *slog.Logger
 
-	clock clock
+	clock    clock
+	readings readings
 }
 
 // protocol is what the two differ in, once a connection is open.
@@ -92,7 +94,11 @@ func (s *session) outdated() []byte {
 
 // upgrade has replied if it fails.
 func (s *session) upgrade(w http.ResponseWriter, r *http.Request, upgrader websocket.Upgrader, header http.Header) bool {
-	var err error
+	err := s.claim.MayStay()
+	if err != nil {
+		httpjson.WriteError(w, err)
+		return false
+	}
 	upgrader.CheckOrigin = func(*http.Request) bool { return true }
 	s.conn, err = upgrader.Upgrade(batchingWriter{w, s.socket}, r, header)
 	return err == nil

@@ -36,7 +36,7 @@ type beginning struct {
 
 // begin is for a client that resumes at a position, or else wants all that is logged from now on.
 func (h *Handler) begin(ctx context.Context, from uint64, resumes bool) beginning {
-	logs := h.logsAt(ctx, from)
+	logs := h.readings.next(ctx, from, h.logsAt)
 	b := beginning{cursor: make(feed.Cursor, len(logs)), unsent: from, young: true}
 	for shard, log := range logs {
 		if log.Head == 0 {

@@ -140,6 +140,18 @@ func (c *Claim) TakeIfAmple(n int64) (taken bool) {
 	return taken || c == nil
 }
 
+// MayStay returns [ErrBusy] unless a sixteenth of the pool is left for such a claim. Clients that
+// stay for long must not fill it, or those who are there would be cut off at their next event.
+func (c *Claim) MayStay() (err error) {
+	c.locked(func() {
+		if c.pool.held+c.pool.size/16 > c.limitLocked(0) {
+			c.pool.refused++
+			err = ErrBusy
+		}
+	})
+	return err
+}
+
 // limitLocked is how full the pool may be once the claim has taken n bytes more.
 func (c *Claim) limitLocked(n int64) int64 {
 	limit := c.pool.size - c.spare

@@ -6,6 +6,7 @@
 //
 //	Live commits       never wait, but take turns by age when there are too many (turns.go)
 //	Repairs            have cores of their own, and are never slowed
+//	Late commits       keep to the share, once they are many (backlog.go)
 //	Reads              are rationed only in an overload
 //	Loads that began   keep to the share (share.go), and end even in an overload
 //	New loads, upkeep  begin only while the share has room and the stream is on time
@@ -21,6 +22,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -53,7 +55,8 @@ type Pacer struct {
 	checks                     chan func() // see CheckAhead
 	turns                      *turns
 	cpu, link                  *bucket
-	starts                     *semaphore.Weighted
+	starts, catchUps           *semaphore.Weighted
+	rush                       *rate.Limiter
 	flowingAt                  atomic.Pointer[time.Time]
 
 	mu           sync.Mutex
@@ -84,6 +87,8 @@ func New() *Pacer {
 		cpu:           newBucket(),
 		link:          newBucket(),
 		starts:        semaphore.NewWeighted(1),
+		catchUps:      semaphore.NewWeighted(1),
+		rush:          rate.NewLimiter(rushRate, rushBurst),
 		lag:           gauge{quantile: 0.9, least: 1, memory: lagMemory},
 		ages:          map[string]*gauge{},
 		delays:        map[string]*gauge{},

@@ -102,7 +102,7 @@ func (r *repo) skipsChecks(ev *verify.Event) bool {
 func (r *repo) awaitsLookup() bool { return r.Distrusted > r.Answered }
 
 func (r *repo) headStart() time.Duration {
-	if r.Inbox > 0 {
+	if r.Inbox > 0 && !r.catchUp.on {
 		return repairHeadStart
 	}
 	return 0

@@ -11,10 +11,10 @@ import (
 // So many of a shard's repos are withdrawn or given back at once, and so many purged.
 const backlogWorkers, purgeWorkers = 4, 64
 
-// backlog holds the repos whose next task is a withdrawal, a replay or a purge. A host's ban
+// backlog holds the repos whose next task is a withdrawal, a replay, a purge or a long review. A host's ban
 // hides all its accounts at once, so a repo that waits here costs only its DID.
 // A successor finds them all again by their timers.
-type backlog struct{ apps, purges taskQueue }
+type backlog struct{ apps, purges, inboxes taskQueue }
 
 type taskQueue struct {
 	mu      sync.Mutex

@@ -47,7 +47,8 @@ type repo struct {
 	tasked  bool // a purge, replay or withdrawal has been started
 	asking  bool // the relays are being asked about its first commit
 
-	missed atp.Rev // the oldest that its last waiting event shows it to lack
+	catchUp catchUp
+	missed  atp.Rev // the oldest that its last waiting event shows it to lack
 
 	rewritten map[string]bool // paths written during a fold; nil without one
 }
@@ -222,8 +223,12 @@ func (r *repo) advance() {
 		case actor.TellStatus, actor.TellIdentity:
 			r.tell(task)
 		case actor.ReviewInbox:
-			r.l.fail(r.review())
-			r.Settle(w)
+			paused, err := r.review()
+			r.l.fail(err)
+			if r.Settle(w); paused && r.Next(w) == actor.ReviewInbox {
+				r.l.fail(r.logStatus())
+				return
+			}
 		case actor.Purge:
 			r.startPurge()
 			return

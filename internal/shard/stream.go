@@ -240,7 +240,10 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 
 func (r *repo) takeCommit(w actor.World, ev *verify.Event, f firehose.Frame) actor.Outcome {
 	r.checkOldKey(w)
-	outcome := r.offer(ev, nil, f.At)
+	outcome := actor.Wait
+	if !r.joinsBacklog(ev) {
+		outcome = r.offer(ev, nil, f.At)
+	}
 	if outcome == actor.Wait || outcome == actor.Gap {
 		r.noteWaiting(ev)
 		r.l.fail(r.buffer(ev, f.Data))
@@ -287,24 +290,31 @@ func (r *repo) buffer(ev *verify.Event, frame []byte) error {
 }
 
 // review offers the inbox's frames in revision order. It stops after the first
-// revision that has a gap before it, since nothing later can follow.
-func (r *repo) review() error {
+// revision that has a gap before it, since nothing later can follow. It pauses if the rest must wait (catchup.go).
+func (r *repo) review() (paused bool, _ error) {
 	var after store.InboxKey
 	var gap atp.Rev
 	var next verify.Commit // the end of the chain that is being checked ahead
 scan:
 	for r.Inbox > 0 {
+		if r.catchUp.on && r.catchUp.allowed == 0 {
+			return true, nil
+		}
 		// The first page must see every stored frame. Later ones start past what has changed.
 		flush := r.settle
 		if after != "" {
 			flush = func() error { return r.save(nil) }
 		}
 		if err := flush(); err != nil {
-			return err
+			return false, err
 		}
-		rows, err := r.l.view.Inbox(r.ID, after, 256)
+		rows, err := r.l.view.Inbox(r.ID, after, inboxPage)
 		if err != nil {
-			return err
+			return false, err
+		} else if len(rows) > 0 {
+			if rows = r.mayReview(rows); len(rows) == 0 {
+				return true, nil
+			}
 		}
 		events, checked := make([]*verify.Event, len(rows)), make([]func(), len(rows))
 		for i, row := range rows {
@@ -344,5 +354,5 @@ scan:
 		}
 	}
 	r.Reviewed(r.l.world())
-	return nil
+	return false, nil
 }

@@ -79,7 +79,7 @@ func (l *Leader) fireTimers() error {
 				if w.Chosen {
 					w.ListedUntil = w.Now.Add(l.env.listed.standsFor(r.Host))
 				}
-				r.Wake(w)
+				r.wake(w)
 			})
 			if err != nil {
 				return err

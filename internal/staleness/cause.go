@@ -24,7 +24,7 @@ var Explanations = map[Cause]string{
 	Backoff:    "the repos need one fetch after another, so those are spaced out",
 	Key:        "commits wait for keys from the directory",
 	Parked:     "an app fails on the repos, or their copies are damaged",
-	Busy:       "commits wait for a large change to finish",
+	Busy:       "commits wait for a large change or a backlog to finish",
 }
 
 // DependsOnHost reports whether only a fetch can end it.
@@ -45,7 +45,7 @@ func CauseOf(s *actor.State) Cause {
 		return Unstreamed
 	case s.Behind && s.FetchAt != 0 && s.Strikes > 0:
 		return Backoff
-	case s.Seen <= s.Rev && s.Inbox > 0: // No signature of theirs has held yet.
+	case s.Seen <= s.Rev && s.Inbox > 0 && !s.Review: // No signature of theirs has held yet.
 		return Key
 	case s.Behind:
 		return Gap
