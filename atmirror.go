@@ -272,7 +272,10 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	inner := cfg.engine()
 	inner.FS, inner.Net, inner.Clock = on.FS, on.Net, on.Clock
 	inner.Versions, inner.OnWrite = on.Versions, on.OnWrite
+	var checker *handles.Checker
 	inner.Register = func(n *engine.Node) {
+		checker = handles.NewChecker(cfg.lookups(on, n.Hosts().UserAgent()))
+		n.ShareHandles(checker)
 		n.SetEntrySpacing(on.EntrySpacing)
 		n.RankAfresh(on.RankAfresh)
 		channel.Register(n, cfg.lookups(on, n.Hosts().UserAgent()))
@@ -290,7 +293,7 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 		listener.Close()
 		return nil, err
 	}
-	accounts := handles.Accounts{Checker: handles.NewChecker(cfg.lookups(on, node.Hosts().UserAgent())), Repo: node.Repo}
+	accounts := handles.Accounts{Checker: checker, Repo: node.Repo}
 	srv := server.New(node, accounts, logger)
 	channel.Routes(srv.Mux)
 	e := &Engine{node: node, server: srv, accounts: accounts, addr: listener.Addr().String()}

@@ -66,9 +66,9 @@ func (a Accounts) resolve(ctx context.Context, name string, evenHidden bool) (st
 	if !ok {
 		return "", ErrNotFound
 	}
-	did, err := a.owner(ctx, handle, evenHidden, func(named string) bool { return named != "" })
+	did, err := a.owner(ctx, handle, evenHidden, anyDID)
 	if errors.Is(err, errNotClaimed) || errors.Is(err, query.ErrUnknownRepo) { // The handle may have passed to another account.
-		return a.owner(ctx, handle, evenHidden, func(string) bool { return false })
+		return a.owner(ctx, handle, evenHidden, "")
 	}
 	return did, err
 }
@@ -76,8 +76,8 @@ func (a Accounts) resolve(ctx context.Context, name string, evenHidden bool) (st
 // errNotClaimed reads as ErrNotFound does, so that it tells nothing of a hidden account.
 var errNotClaimed = fmt.Errorf("%w", ErrNotFound)
 
-func (a Accounts) owner(ctx context.Context, handle string, evenHidden bool, trusts func(did string) bool) (string, error) {
-	did, err := a.named(ctx, handle, trusts)
+func (a Accounts) owner(ctx context.Context, handle string, evenHidden bool, expected string) (string, error) {
+	did, err := a.named(ctx, handle, expected)
 	if err != nil {
 		return "", err
 	} else if did == "" {

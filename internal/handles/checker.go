@@ -2,7 +2,7 @@
 // its site, if that account's DID document claims the handle too.
 //
 // The mirror holds every account's claim. A handle's word is fetched when somebody asks, and is kept only in
-// this node's memory. So nothing is stored, backed up or erased, and no work grows with the number of repos.
+// one node's memory. So nothing is stored, backed up or erased, and no work grows with the number of repos.
 package handles
 
 import (
@@ -20,6 +20,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/hosts/guard"
+	"github.com/larkfeed/atmirror/internal/memory"
 )
 
 // None stands for the handle of an account that has no verified one.
@@ -57,6 +58,9 @@ type Config struct {
 
 // Checker looks handles up within a budget, and remembers their answers.
 type Checker struct {
+	// Ask takes a question to the checker that owns the handle, by default this one. Set it before any use.
+	Ask func(context.Context, Question) (did string, err error)
+
 	cfg     Config
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -69,8 +73,24 @@ type Checker struct {
 	all     *budget
 }
 
-// answer is a lookup's. Its other fields are set when ready is closed.
+// Question asks which DID a handle names.
+type Question struct {
+	Handle string
+	// Expected is the answer that would verify the handle, if any.
+	Expected string
+	Asker    memory.Rank
+}
+
+// anyDID is expected by one who has only the handle.
+const anyDID = "*"
+
+func (q Question) verifiedBy(did string) bool {
+	return did != "" && (q.Expected == did || q.Expected == anyDID)
+}
+
+// answer is a lookup's. The fields after ready are set when that is closed.
 type answer struct {
+	lead  <-chan struct{}
 	ready chan struct{}
 	did   string
 	err   error
@@ -82,10 +102,22 @@ type budget struct {
 	running, most int
 }
 
-// hasRoom takes one lookup from a domain's budget and from the whole. Half of the whole's burst is kept for domains within their own.
-func (b *budget) hasRoom(whole *budget) bool {
-	return b.running < b.most && whole.running < whole.most &&
-		(b.pace.Allow() || whole.pace.Tokens() > float64(whole.pace.Burst())/2) && whole.pace.Allow()
+// leftBy returns the part of the sockets and of a burst that an asker leaves to those of a higher rank.
+func leftBy(asker memory.Rank) float64 { return float64(max(asker, memory.Known)) / 4 }
+
+func (b *budget) mayRun(left float64) bool {
+	return b.running < b.most && (left == 0 || float64(b.running) < (1-left)*float64(min(b.most, sockets/guard.DialSockets)))
+}
+
+func (b *budget) hasOver(left float64) bool {
+	return left == 0 || b.pace.Tokens() >= 1+left*float64(b.pace.Burst())
+}
+
+// hasRoom takes one lookup from a domain's budget and from the whole. Half of what the asker may have of the whole's burst is kept for domains within their own.
+func (b *budget) hasRoom(whole *budget, asker memory.Rank) bool {
+	left := leftBy(asker)
+	return b.mayRun(left) && whole.mayRun(left) && whole.hasOver(left) &&
+		(b.hasOver(left) && b.pace.Allow() || whole.hasOver((1+left)/2)) && whole.pace.Allow()
 }
 
 // NewChecker returns a checker. Close it.
@@ -95,6 +127,7 @@ func NewChecker(cfg Config) *Checker {
 	c.answers, _ = simplelru.NewLRU[[sha256.Size]byte, *answer](keptAnswers, nil) // The sizes are positive.
 	c.domains, _ = simplelru.NewLRU[[sha256.Size]byte, *budget](keptDomains, nil)
 	c.all = c.newBudget(cfg.Rate, mostLookups)
+	c.Ask = func(ctx context.Context, q Question) (string, error) { return c.Answer(ctx, q, nil) }
 	return c
 }
 
@@ -145,7 +178,7 @@ func (c *Checker) Check(ctx context.Context, did, claimed string) (bool, error) 
 	if !ok {
 		return false, nil
 	}
-	named, err := c.named(ctx, handle, func(named string) bool { return named == did })
+	named, err := c.named(ctx, handle, did)
 	return named == did, err
 }
 
@@ -159,14 +192,19 @@ func (c *Checker) lasts(verifies bool) time.Duration {
 }
 
 // named returns the DID that a handle names, or "". A lookup outlives its callers, so one who cannot wait finds it done next time.
-func (c *Checker) named(ctx context.Context, handle string, verifies func(did string) bool) (string, error) {
+func (c *Checker) named(ctx context.Context, handle string, expected string) (string, error) {
+	return c.Ask(ctx, Question{handle, expected, memory.ClaimOf(ctx).Rank()})
+}
+
+// Answer uses only what was looked up under the same lead, since another node may have owned the handle between two.
+func (c *Checker) Answer(ctx context.Context, q Question, lead <-chan struct{}) (string, error) {
 	if err := ctx.Err(); err != nil {
 		return "", err
 	}
 	c.mu.Lock()
-	a, found := c.answers.Get(keyOf(handle))
-	if !found || !a.at.IsZero() && time.Since(a.at) >= c.lasts(verifies(a.did)) {
-		a = c.startLocked(handle)
+	a, found := c.answers.Get(keyOf(q.Handle))
+	if !found || a.lead != lead || !a.at.IsZero() && time.Since(a.at) >= c.lasts(q.verifiedBy(a.did)) {
+		a = c.startLocked(q.Handle, q.Asker, lead)
 	}
 	c.mu.Unlock()
 	if a == nil {
@@ -181,17 +219,17 @@ func (c *Checker) named(ctx context.Context, handle string, verifies func(did st
 }
 
 // startLocked returns nil if the budget is used up.
-func (c *Checker) startLocked(handle string) *answer {
+func (c *Checker) startLocked(handle string, asker memory.Rank, lead <-chan struct{}) *answer {
 	labels := strings.Split(handle, ".")
 	key := keyOf(strings.Join(labels[len(labels)-2:], "."))
 	domain, found := c.domains.Get(key)
 	if !found {
 		domain = c.newBudget(c.cfg.Rate/2, sockets/guard.DialSockets/2)
 	}
-	if c.ctx.Err() != nil || !domain.hasRoom(c.all) {
+	if c.ctx.Err() != nil || !domain.hasRoom(c.all, asker) {
 		return nil
 	}
-	a := &answer{ready: make(chan struct{})}
+	a := &answer{lead: lead, ready: make(chan struct{})}
 	c.domains.Add(key, domain)
 	c.answers.Add(keyOf(handle), a)
 	domain.running++

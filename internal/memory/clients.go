@@ -70,6 +70,7 @@ func (p *Pool) Stats() PoolStats {
 // claim, which is what the program's own reads have, is never refused.
 type Claim struct {
 	pool *Pool
+	rank Rank
 	// spare is how much of the pool it leaves to others, beyond the usual.
 	spare int64
 	// These are guarded by the pool's lock.
@@ -77,15 +78,43 @@ type Claim struct {
 	closed     bool
 }
 
-// Open returns an empty claim, which must be closed.
-func (p *Pool) Open() *Claim { return &Claim{pool: p} }
+// Rank says in which order clients are refused, the highest first. Each leaves an eighth more of a pool
+// to those before it, and none of them is cut off for its sake.
+type Rank int8
 
-// OpenForStranger is Open for a client without a password. It leaves a quarter more of
-// the pool to the others, and none of them is cut off for its sake.
-func (p *Pool) OpenForStranger() *Claim { return &Claim{pool: p, spare: p.size / 4} }
+// The ranks.
+const (
+	// Operator is for status and orders, which may go past the pool's size.
+	Operator Rank = iota - 1
+	// Known clients have a password.
+	Known
+	// Modest is a stranger who has asked for little.
+	Modest
+	// Stranger is any other client without a password.
+	Stranger
+)
+
+// OpenFor returns an empty claim, which must be closed.
+func (p *Pool) OpenFor(rank Rank) *Claim {
+	return &Claim{pool: p, rank: rank, spare: p.size * int64(rank) / 8}
+}
+
+// Open is OpenFor a known client.
+func (p *Pool) Open() *Claim { return p.OpenFor(Known) }
+
+// OpenForStranger is OpenFor a stranger.
+func (p *Pool) OpenForStranger() *Claim { return p.OpenFor(Stranger) }
+
+// Rank is Known for a nil claim.
+func (c *Claim) Rank() Rank {
+	if c == nil {
+		return Known
+	}
+	return c.rank
+}
 
 // Stranger reports whether the claim is for a client without a password.
-func (c *Claim) Stranger() bool { return c != nil && c.spare != 0 }
+func (c *Claim) Stranger() bool { return c.Rank() > Known }
 
 type claimKey struct{}
 
@@ -180,7 +209,7 @@ func (c *Claim) try(n int64, last bool) (freed <-chan struct{}, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch limit := c.limitLocked(n); {
-	case p.held+n <= limit, c.held+n <= smallClaim && c.spare == 0 && p.small+n <= p.size/4:
+	case p.held+n <= limit, c.held+n <= smallClaim && c.spare <= 0 && p.small+n <= p.size/4-c.spare:
 		c.addLocked(n)
 		return nil, nil
 	case c.held+n > limit:

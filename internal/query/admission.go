@@ -32,7 +32,7 @@ type request struct {
 	gapNotes
 
 	// The rest is guarded by the lock of turns.
-	stranger                bool
+	rank                    memory.Rank
 	waiting, begun, dropped bool
 	firstQueued             time.Time
 	queued                  int
@@ -40,7 +40,7 @@ type request struct {
 
 // ForRequest marks the reads of one request. None can get [ErrOverloaded] once one has had a turn, so no work is done in vain.
 func ForRequest(ctx context.Context) context.Context {
-	return context.WithValue(ctx, requestKey{}, &request{stranger: memory.ClaimOf(ctx).Stranger()})
+	return context.WithValue(ctx, requestKey{}, &request{rank: max(memory.ClaimOf(ctx).Rank(), memory.Known)})
 }
 
 func requestOf(ctx context.Context) *request {
@@ -63,19 +63,20 @@ func (r *request) rankAt(now time.Time) time.Time {
 }
 
 type admission struct {
-	waiting   int
-	strangers int           // of those
-	cost      time.Duration // the mean time in turns from one request's beginning to the next's
-	spent     time.Duration // in turns, since the last began
-	queuedAt  time.Time     // since when the queue has not been empty
+	waiting  int
+	byRank   [memory.Stranger + 1]int // of those
+	cost     time.Duration            // the mean time in turns from one request's beginning to the next's
+	spent    time.Duration            // in turns, since the last began
+	queuedAt time.Time                // since when the queue has not been empty
 }
 
 // rivalsOf counts the waiting requests for which r may be refused.
 func (a *admission) rivalsOf(r *request) int {
-	if r.stranger {
-		return a.waiting
+	rivals := a.waiting
+	for _, lesser := range a.byRank[r.rank+1:] {
+		rivals -= lesser
 	}
-	return a.waiting - a.strangers
+	return rivals
 }
 
 // admit must precede a costly read, and done must follow it.
@@ -89,9 +90,8 @@ func (t *turns) admit(ctx context.Context) (done func(), _ error) {
 		return nil, ErrOverloaded
 	}
 	r.waiting, r.dropped = true, false
-	if t.waiting++; r.stranger {
-		t.strangers++
-	}
+	t.waiting++
+	t.byRank[r.rank]++
 	return func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -128,8 +128,7 @@ func (t *turns) beginLocked(r *request) {
 func (t *turns) endWaitLocked(r *request) {
 	if r.waiting {
 		r.waiting = false
-		if t.waiting--; r.stranger {
-			t.strangers--
-		}
+		t.waiting--
+		t.byRank[r.rank]--
 	}
 }

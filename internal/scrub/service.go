@@ -1,5 +1,5 @@
 // Package scrub keeps a node's own replicas sound. It checks them in the background (scrub.go,
-// checksums.go), notices the damage that reads meet (reads.go), and has it repaired (damage.go).
+// checksums.go, approws.go), notices the damage that reads meet (reads.go), and has it repaired (damage.go).
 package scrub
 
 import (
@@ -30,6 +30,8 @@ type Config struct {
 	Logger  *slog.Logger
 	Every   time.Duration // DefaultEvery if zero
 
+	// Date is the one that the servers agree on.
+	Date func() time.Time
 	// Yield waits while live work or the disk is under strain.
 	Yield func() error
 	// MarkDamaged has a shard's leader repair a repo from its host.
@@ -54,6 +56,7 @@ type Service struct {
 	wg        sync.WaitGroup
 	examined  *rpc.NodeMethod[suspect, finding]
 	readWhole *rpc.NodeMethod[int, bool]
+	rows      *rpc.NodeMethod[rowsRequest, rowsRun]
 
 	turn     chan none       // is held by ReadWhole
 	readings sync.Map        // shard -> reading
@@ -72,6 +75,7 @@ func New(ctx context.Context, cfg Config) *Service {
 	sv := &Service{cfg: cfg, ctx: ctx, turn: make(chan none, 1), badFile: syncx.NewSignal(), hurrying: map[int]bool{}, rebuilt: map[int]rebuild{}}
 	sv.examined = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.examine", sv.examine)
 	sv.readWhole = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.read", sv.readsWhole)
+	sv.rows = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.rows", sv.readRows)
 	return sv
 }
 
@@ -79,6 +83,7 @@ func New(ctx context.Context, cfg Config) *Service {
 func (sv *Service) Run() {
 	sv.wg.Go(func() { sv.scrub((*scrubPass).checkRoots) })
 	sv.wg.Go(func() { sv.scrub((*scrubPass).checkSums) })
+	sv.wg.Go(func() { sv.scrub((*scrubPass).compareRows) })
 	sv.wg.Go(sv.treatReports)
 	sv.wg.Go(sv.probeFiles)
 	sv.wg.Go(sv.withdrawReports)

@@ -102,16 +102,21 @@ func (sv *Service) readFrom(ctx context.Context, v store.View, r reading) (next 
 	return v.ReadThrough(r.from, true)
 }
 
-// findSource returns nil once another node leads a shard and has read all of it.
-func (sv *Service) findSource(ctx context.Context, s int) error {
-	replicas, self := sv.cfg.Cluster.Replicas(), sv.cfg.Cluster.Replicas().ID()
+// livePeers returns the shard's other voters that are up, in order.
+func (sv *Service) livePeers(s int) (others []rpc.NodeID) {
+	replicas := sv.cfg.Cluster.Replicas()
 	status, _ := replicas.Status(uint16(s))
-	var others []rpc.NodeID
 	for _, id := range status.Voters {
-		if id != self && replicas.Live(id) {
+		if id != replicas.ID() && replicas.Live(id) {
 			others = append(others, rpc.NodeID(id))
 		}
 	}
+	return others
+}
+
+// findSource returns nil once another node leads a shard and has read all of it.
+func (sv *Service) findSource(ctx context.Context, s int) error {
+	replicas, self, others := sv.cfg.Cluster.Replicas(), sv.cfg.Cluster.Replicas().ID(), sv.livePeers(s)
 	var whole []uint64
 	var unknown error
 	for i, result := range sv.readWhole.CallEach(ctx, others, func(rpc.NodeID) int { return s }) {

@@ -30,7 +30,7 @@ const (
 )
 
 // neverRefused are the routes by which an operator sees that the node is short of memory.
-var neverRefused = []string{"/healthz", "/readyz", "/metrics", "/v1/status", "/v1/history"}
+var neverRefused = []string{"/healthz", "/readyz", "/restartz", "/metrics", "/v1/status", "/v1/history"}
 
 // budgeted charges each request to a claim of its own, and puts deadlines on its body and its answer.
 // A handler that takes the connection over sets its own.

@@ -17,6 +17,8 @@ import (
 const (
 	// Requests, WebSockets among them, may take three quarters of the sockets. A stranger's is refused once half are taken.
 	knownQuarters, strangerQuarters = 3, 2
+	// The operator's and a modest stranger's have an eighth more.
+	operatorQuarters, modestQuarters = 3.5, 2.5
 	// connBytes is what an open connection costs: a goroutine and two buffers.
 	connBytes = 16 << 10
 	// A byte of a request's head is held in a growing buffer and in a string, and each line is an entry in a map.
@@ -31,6 +33,7 @@ var errTooManyClients = errors.New("this node has as many clients as its limit o
 type connections struct {
 	limit    int
 	maxBytes int64
+	pool     *memory.Pool
 	claim    *memory.Claim
 
 	mu       sync.Mutex
@@ -40,7 +43,7 @@ type connections struct {
 }
 
 func newConnections(limit int, pool *memory.Pool) *connections {
-	return &connections{limit: limit, maxBytes: pool.Stats().Size / 8, claim: pool.Open()}
+	return &connections{limit: limit, maxBytes: pool.Stats().Size / 8, pool: pool, claim: pool.Open()}
 }
 
 // conn is a client's connection.
@@ -163,9 +166,9 @@ func (c *connections) end(k *conn) {
 }
 
 // bounded refuses a request once so many quarters of the sockets serve others. Probes always pass.
-func (c *connections) bounded(quarters int, next http.Handler) http.Handler {
+func (c *connections) bounded(quarters float64, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		k, most := r.Context().Value(connKey{}).(*conn), c.limit*quarters/4
+		k, most := r.Context().Value(connKey{}).(*conn), int(float64(c.limit)*quarters/4)
 		if isProbe(r) {
 			most = c.limit
 		}

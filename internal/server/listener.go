@@ -106,10 +106,14 @@ func (l *Listener) route(needs func(Access, *http.Request) level, routes http.Ha
 			notServing(w, r)
 		}
 	})
+	within := func(quarters float64, rank memory.Rank, next http.Handler) http.Handler {
+		return l.conns.bounded(quarters, budgeted(func() *memory.Claim { return l.conns.pool.OpenFor(rank) }, next))
+	}
+	inTurn := inTurns(l.crowded, serve)
 	l.guard.Store(&guard{
 		access: l.access, needs: needs,
-		known:     l.conns.bounded(knownQuarters, budgeted(memory.Clients.Open, serve)),
-		strangers: l.conns.bounded(strangerQuarters, budgeted(memory.Clients.OpenForStranger, inTurns(l.crowded, serve))),
+		known:     byPurpose(within(operatorQuarters, memory.Operator, serve), within(knownQuarters, memory.Known, serve)),
+		strangers: byModesty(within(modestQuarters, memory.Modest, inTurn), within(strangerQuarters, memory.Stranger, inTurn)),
 	})
 }
 

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/larkfeed/atmirror/internal/memory"
 )
 
 const (
@@ -54,11 +56,16 @@ func (t turns) await(ctx context.Context) (end func(), _ error) {
 }
 
 func inTurns(crowded func() bool, next http.Handler) http.Handler {
-	t := turns{semaphore.NewWeighted(1), semaphore.NewWeighted(strangersTurns()), crowded}
+	crowd := turns{semaphore.NewWeighted(1), semaphore.NewWeighted(strangersTurns()), crowded}
+	modest := turns{semaphore.NewWeighted(1), crowd.free, crowded} // These have a line of their own for the same turns.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if isProbe(r) {
 			next.ServeHTTP(w, r)
 			return
+		}
+		t := crowd
+		if memory.ClaimOf(r.Context()).Rank() == memory.Modest {
+			t = modest
 		}
 		end, err := t.await(r.Context())
 		if err != nil {

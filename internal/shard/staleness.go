@@ -50,6 +50,9 @@ func (r *repo) standing() staleness.Standing {
 	if r.Loaded() {
 		standing.Rev = r.Rev
 	}
+	if standing.Cause != "" {
+		standing.Held = r.l.madeAt(r.Rev)
+	}
 	if standing.Cause != "" && r.missed > r.Rev {
 		standing.Lacks = r.l.madeAt(r.missed)
 	} else if standing.Cause != "" && r.Newest() > r.Rev {

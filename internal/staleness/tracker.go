@@ -26,6 +26,8 @@ type Standing struct {
 	Waiting int64   // commits that are kept for it
 	// Lacks is the date of a commit that it lacks, if that is known.
 	Lacks time.Time
+	// Held is the date of Rev, if the repo is behind and that is a date.
+	Held time.Time
 	// Fetch says that the stream has had its chance to bring that.
 	Fetch bool
 }
@@ -56,9 +58,10 @@ type Tracker struct {
 // wait is one repo's time behind.
 type wait struct {
 	Standing
-	since   time.Time // the oldest commit that it lacks is no newer
-	noticed time.Time
-	stirred time.Time // its last sign of activity
+	since       time.Time // the oldest commit that it lacks is no newer
+	likelySince time.Time // when that was made, as of the last report
+	noticed     time.Time
+	stirred     time.Time // its last sign of activity
 	// untimed are the newest of its waiting commits, oldest first. Each has those of a second at most.
 	untimed []arrivals
 	count   int64 // of those commits
@@ -206,6 +209,7 @@ func (t *Tracker) Report(now time.Time) Report {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r, weight := Report{Causes: map[Cause]int64{}}, int64(1)<<t.level
+	dateGaps(t.behind)
 	for _, w := range t.behind {
 		t.timeWaitingLocked(w, now)
 		r.Behind, r.WaitingCommits = r.Behind+weight, r.WaitingCommits+weight*w.Waiting
@@ -213,7 +217,7 @@ func (t *Tracker) Report(now time.Time) Report {
 		if now.Sub(w.stirred) > ActiveFor || now.Sub(w.noticed) < Promised {
 			continue
 		}
-		age := now.Sub(w.since).Truncate(time.Second)
+		age := now.Sub(w.likelySince).Truncate(time.Second)
 		if r.OldestSeconds = max(r.OldestSeconds, age.Seconds()); age >= OverdueAfter {
 			r.Overdue += weight
 			r.Causes[w.Cause] += weight

@@ -12,7 +12,7 @@ import (
 
 // Scrub is how far a node has checked the roots in its own replica of a shard.
 //
-// It and Checksums are not replicated, and lie outside every shard's keys.
+// It, Checksums and Comparison are not replicated, and lie outside every shard's keys.
 type Scrub struct {
 	// Whole is when the last complete pass began, and Began the latest one.
 	Whole   actor.Time    `cbor:"1,keyasint,omitempty"`
@@ -30,6 +30,13 @@ type Checksums struct {
 	SkipsRecords bool `cbor:"3,keyasint,omitempty"`
 }
 
+// Comparison is how far a node has compared its own replica's app rows with the others'.
+type Comparison struct {
+	Began actor.Time    `cbor:"1,keyasint,omitempty"`
+	From  []byte        `cbor:"2,keyasint,omitempty"` // the next key; nil between passes
+	Took  time.Duration `cbor:"3,keyasint,omitempty"`
+}
+
 // VerifiedAt returns a time since which a repo's copy has been shown to give
 // its root. A pass is one row, however many repos it vouches for.
 func (p *Scrub) VerifiedAt(did string, s *actor.State) actor.Time {
@@ -44,8 +51,9 @@ func (p *Scrub) VerifiedAt(did string, s *actor.State) actor.Time {
 
 // The kinds of a node's own rows about a shard.
 const (
-	localScrub     = 's'
-	localChecksums = 'c'
+	localScrub      = 's'
+	localChecksums  = 'c'
+	localComparison = 'a'
 )
 
 func (s Shard) localKey(kind byte) kv.Key { return kv.Key{0xff, 0xfe, kind}.U32(uint32(s)) }
@@ -73,7 +81,15 @@ func (s Shard) SaveScrub(db *pebble.DB, p Scrub) error { return s.saveLocal(db, 
 // Checksums returns this node's progress with the shard's checksums.
 func (v View) Checksums() (Checksums, error) { return readLocal[Checksums](v, localChecksums) }
 
-// SaveChecksums stores it.
+// Comparison returns this node's progress with the shard's app rows.
+func (v View) Comparison() (Comparison, error) { return readLocal[Comparison](v, localComparison) }
+
+// SaveComparison stores a node's progress with the app rows.
+func (s Shard) SaveComparison(db *pebble.DB, p Comparison) error {
+	return s.saveLocal(db, localComparison, p)
+}
+
+// SaveChecksums stores a node's progress with the checksums.
 func (s Shard) SaveChecksums(db *pebble.DB, p Checksums) error {
 	return s.saveLocal(db, localChecksums, p)
 }
