@@ -18,3 +18,8 @@ These were compared by reading, and only the last was built.
 - A backup still holds nothing of a purged account. It leaves sealed keys out. Its base may have older values of them, so its seals are written as ended: a restore drops the keys and never gives half of them back.
 - A tombstone is sealed too, since a recovery can undo it.
 - Seals begin with version 6. An older program would never drop the keys.
+
+## Open (mends-5)
+
+An independent, model-run test showed that price: an app that counts accounts down in `Purge` and leaves its key is one short after a return.
+Dropping the keys that a purge has read was written, and not kept. That app reads none, and another would lose a key that it had only looked at. An option for each app is left to try.

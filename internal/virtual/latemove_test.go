@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // playStories runs each in a child that calls playStory.
@@ -110,6 +112,24 @@ func (k keeper) beginsAnew() { k.expect("snapshot ", bulkyKeys, 1) }
 func sealStories() []story {
 	return []story{{"the move shows late", func(m *mirror) {
 		m.keep().remove().bringBack(true).hasItsKeys()
+	}}, {"an app counts the account down, and leaves its key to the mirror", func(m *mirror) {
+		key := []byte("counted")
+		m.cfg.Apps = []app.Config{{Name: "census", Version: 1, App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
+			if c.Kind == app.Purge {
+				b.Add(key, -1)
+			} else if b.Get(key) == nil {
+				b.Put(key, nil)
+				b.Add(key, 1)
+			}
+			return nil
+		})}}
+		m.load()
+		m.with(func() { m.setStatus(m.people[0], deleted) })
+		m.converge()
+		keeper{m, m.people[0]}.bringBack(true)
+		sums, err := m.node.Reader("census").Sum(m.ctx, [][]byte{key})
+		require.NoError(m.t, err)
+		testenv.ExpectFailure(m.t, func(t assert.TestingT) { assert.EqualValues(t, len(m.people), sums[0]) })
 	}}, {"that happens twice", func(m *mirror) {
 		m.keep().remove().bringBack(true).remove().bringBack(true).expect("snapshot purge snapshot purge snapshot ", bulkyKeys-1, 1)
 	}}, {"its host lacks it for a while", func(m *mirror) {
