@@ -12,4 +12,5 @@
 
 **Tests.** `fitness.TestLateCommitsOnFullCoresAreAFlawOnlyIfMostPeersHaveRoom` and `cluster.TestAReturningNodeTakesLeadsFromTheNodeWithMostFirst`. The second fix has none.
 
-**Still open.** The case needs eight idle cores, and has not been run again. So it is not known whether the lag now stays within five seconds.
+**Still open.** On three nodes of one core at 10,000 commits a second, one run reached 6.5 s, and had 4.5 s half a minute later. Late commits gave no verdict, but slow round trips and late timers gave one each,
+and one node again led all 64 shards. `fitness.TestLateTimersOnFullCoresMoveNoLeadsToPeersThatAreFullToo` is expected to fail.
