@@ -67,8 +67,8 @@ const (
 	Status Kind = Kind(app.Status)
 	// Identity means that the handle, host or key changed. It has no ops.
 	Identity Kind = Kind(app.Identity)
-	// Purge deletes every record of an account that is gone. Should it return,
-	// the next change starts from nothing.
+	// Purge deletes every record of an account that is gone. Should it return, the next change
+	// has all its records again, and the private keys that Purge did not delete may be back.
 	Purge Kind = Kind(app.Purge)
 	// Withdraw deletes every record of a hidden account, for an app that is ActiveOnly. The app
 	// hears no more of the account unless it returns, and the next change then starts from nothing.
