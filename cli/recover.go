@@ -56,7 +56,7 @@ func (c *recoverCmd) Run(ctx context.Context, out io.Writer) (err error) {
 	say(r.MayBeOld != nil, "%d of those copies may lack much more, such as which repos were tracked since, because their nodes were down or out of touch: %v.", len(r.MayBeOld), r.MayBeOld)
 	say(r.FromBackup != nil, "Shards %v go back to the backup of %s. Apps lose what they have stored there since, and get the net change of each repo.", r.FromBackup, r.BackedUp.Format(time.RFC3339))
 	say(r.FromHosts != nil, "Shards %v begin empty. They lose the repos of dead hosts and those that nobody lists, the apps' private keys and logs, and which repos were tracked.", r.FromHosts)
-	say(r.LosesTracks, "Nothing tells those shards of the accounts that you tracked in the lost time. Unless --dids names them, run `atmirror track` for them again.")
+	say(r.LosesTracks, "Nothing tells those shards of the accounts that you tracked in the lost time, except a schedule or an exported list, which has those from cluster version 6 on. Unless --dids names them, run `atmirror track` for them again.")
 	say(r.MayBeOld != nil || r.FromBackup != nil || r.FromHosts != nil, "Exports and the apps' reads fail until those shards have caught up with the hosts that answer. `atmirror cluster recover`, with no node, says what they wait for or lack.")
 	say(r.FromCopy != nil || r.FromBackup != nil || r.FromHosts != nil, "A consumer that may have been sent a lost write needs those shards' repos again. The ready sinks see to that; others are refused until they do, or are resumed.")
 	for _, shard := range slices.Sorted(maps.Keys(r.Refilling)) {

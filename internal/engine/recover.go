@@ -47,7 +47,7 @@ type RecoveryReport struct {
 	BackedUp   time.Time `json:"backed_up,omitzero"`
 	// MayBeOld has those of FromCopy whose node was down or out of touch.
 	MayBeOld []int `json:"may_be_old,omitempty"`
-	// LosesTracks is set if a mirror of chosen repos has nothing to tell those shards what was tracked in the lost time.
+	// LosesTracks is set if a mirror of chosen repos may forget some. No list has those that were tracked before version 6.
 	LosesTracks bool `json:"loses_tracks,omitempty"`
 	// Unfinished is set if an earlier recovery was interrupted.
 	Unfinished bool `json:"unfinished,omitempty"`
@@ -110,8 +110,7 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 		}
 	}
 	list, err := n.exclusionsFor(ctx, order, len(plan.Forks)+len(n.closedShards()) > 0)
-	report.LosesTracks = n.cfg.Chosen && len(report.MayBeOld)+len(report.FromBackup)+len(report.FromHosts) > 0 &&
-		(!n.settings.PlacesOrders() || len(list.Orders) == 0 && order.Exclusions != nil)
+	report.LosesTracks = n.cfg.Chosen && len(report.MayBeOld)+len(report.FromBackup)+len(report.FromHosts) > 0
 	if err != nil || !order.Confirmed {
 		return report, err
 	} else if err := n.backups.CheckCopies(ctx, plan); err != nil {
