@@ -30,9 +30,8 @@ func (r *Repo) Account(w World, c Claim) {
 		if r.Rev == 0 {
 			r.discover(w)
 		}
-	case !c.Active && c.Date != 0 && c.Date < r.ActivatedOn && r.Said == "":
-		// A late relay's copy of an event that has been undone. The date may be wrong, and a takedown may be the relay's own.
-		r.noteEvent(w, c)
+	case !c.Active && !c.TakenDown() && c.Date != 0 && c.Date < r.ActivatedOn && r.Said == "":
+		// A late relay's copy of an event that has been undone. The date may be wrong. A takedown may be the relay's own, so it always hides.
 		r.askHost()
 		r.Epoch++
 	case r.ID != 0 || c.TakenDown():

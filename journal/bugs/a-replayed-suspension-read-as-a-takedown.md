@@ -1,0 +1,9 @@
+# A replayed suspension reached consumers as `takendown`
+
+**Found by** CI, in seed 85 of `virtual.TestSeeds`, 20 times of 20.
+
+**Cause.** The new rule that an outdated event only has the host asked also took takedowns. It noted them as the relay's, so the check doubted the relay's "active" and hid the account anyway, but by then the event's own status was lost.
+
+**Fix.** A takedown hides at once with its own status, whatever its date, as it did before that rule. Believing the relay's answer would also have passed the seed, but a misdated takedown and a lagging answer would then serve the account.
+
+**Test.** That seed.
