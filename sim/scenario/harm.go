@@ -223,6 +223,7 @@ func (r *run) cutLink(_ context.Context, _ Step, n member) error {
 }
 
 func (r *run) heal(_ context.Context, _ Step, n member) error {
+	r.linkCut.Store(false)
 	if r.nodes.Heal(n.Index) == 0 && !r.Check.Unfired {
 		return fmt.Errorf("never fired: no traffic of %s met the partition", n)
 	}
