@@ -84,7 +84,7 @@ func (q *Service) FindLabels(ctx context.Context, query labels.Query) (page labe
 		query.Starts = own
 		reqs[s] = query
 		if q.cluster.Recovered(s).Accepted {
-			requestOf(ctx).note(gapLoss)
+			notesOf(ctx).note(gapLoss)
 		}
 	}
 	pages, err := q.calls.findLabels.CallEach(ctx, reqs)

@@ -9,3 +9,5 @@
 **Fix.** When no known repo waits, the node asks the hosts' owners for first listings, or looks at the signal collection's list. The server marks every route's reply, and `Engine.Partial` gives the reasons.
 
 **Tests.** `virtual.TestAnUnfinishedFirstListingMarksAnswers` and `TestAPlainRouteSaysThatItsAnswerIsPartial`.
+
+While a shard's leader has yet to take up its hosts, the last answer about listings stands. At first that gave the mark `unknown`, and the tests of upgrades failed, since whole answers carried it while a leader converted old rows. A node that has had no answer yet gives no mark then. Reading the stored rows of the hosts would close that.
