@@ -1,42 +1,46 @@
 # Open leads
 
-`finds/` has the reports of independent, model-run tests, and their scripts. `bugs/` has what is fixed. Most open bugs have no expected-failure test.
+`finds/` has the reports of independent, model-run tests, and their scripts. `bugs/` has what is fixed. "xf" marks a bug with an expected-failure test.
 
 ## Open, worst first
 
-- **Recovery:** fixes-3 (a restore that mixes a salvage and a backup still has restore-7, 8 and 19). restore-13 remains if any repo has changed since the backup. K107 and K119 are fixed in part. K131 is not reproduced. No test lists what a node remembers of a shard.
-- **Orders:** two expected failures in `engine/lists_test.go`. A recovery with neither bucket nor list loses later tracks, and does not say so. The random stories change neither collections nor scope. `restore --check` reads the lists, with no test. fixes-7 is kept on purpose.
-- **Relays:** K168, streams-5, t-record-3 and 5, core-2, 5 and 6, K143, K150 to K158, K172, K173, K175, and the wait before a `did:web` is purged. The random test with and without a bad source is not written.
-- **Connectors:** outside-6 (tell only if the event's handle equals the held one), t-clients-1 to 3, t-record-9, core-3, K102 to K105, K114, K178, K179, K182, K183. ClickHouse's statements are not checked against its long-term releases, and a forgotten account's record keys stay there. The fuzz runs are not done.
-- **Answers:** K106, K113, K117. A restore forgets an accepted loss. A salvage does not ask whether a shard is whole. `unloaded` ignores unfinished listings. Reads outside a JSON route get no mark. **A mirror of chosen accounts says after a recovery that its hosts "could not be listed", and now fails reads and backups until `--accept-partial`.** `TestLatestOrderChild` gives that order.
-- **Stops and lag:** K120 and K121 (going on lets one old disk lose a write), K118 (changed, its case not rerun), K160's variant for snapshots of volumes, overload-1 to 3, K126 to K128, K133, K135, K138 to K141, K144 to K149, K187, K194.
-- **Buckets:** K109, ops-4. The tests' store does not yet lose replies or land writes late at random. Two salvages can pick one ID. The requests are not read against each store's documents. The sweep can harm an older backup that is missing from both listings at once.
-- **Pages:** pages-1, and most of the smaller ones. The pages' new tests were not run against the old pages.
+- **Lost or wrong:** mends-4 (xf: a recovery loses tracks from before the raise, which writes no rows for them). mends-5 (xf: K168's fix makes some released apps count wrongly). K106's wrong record (xf). K104, K114, K178, K179, K182 (all xf, no fix built). Tap's repeat after its hub moves (xf). K175 and K211 (xf, no new attempt). mends-6, 7 and 8. K107 with neither backup nor log entry. K105 on a volume's snapshot. K103 while the key is unknown. t-clients-1 if a backup runs during the wait. ledger-1 for an idle account.
+- **Unmarked answers:** a node that has had no answer about first listings gives no mark. After `unerase`, labels are served before the pass over `queryLabels`. A recovery's date is the planner's own clock, and the wait for labels rests on it.
+- **Lag:** **K118 still fails** (xf: late timers and round trips move all leads to one node). overload-3 was changed, but must be rerun on eight cores, since the old build passes scaled down. K140 reproduces. K144 to K149 are untraced. The group `heavy`, the drill and `zones.toml` have not run at full load.
+- **Stops:** K120 (xf; going on loses writes in the model), K121, K122, K119 with a machine that is off, K126 on a lone node, K127, K128, K133, ops-6, and 8 s after losing the only node with an app's new version.
+- **Hosts:** K132, K151, K153, K156 (all xf). K150 and K154 in part, K152, K155, K157, L13.
+- **Buckets:** a base is checked every 20 hours. A salvage's damaged manifest keeps all older parts. The requests are not read against each store's documents.
+- **Not examined:** K111, K134, K136, K142, K161, K162, K164, K165, K169, K183, K188 to K192, K195, K196, K210.
+
+## Testers' leads
+
+- One recorded run stalled until `trust-disk` (K122), and its checker's later flags were not traced. Jumping clocks misorder search. A dropped relay's takedowns linger. `drain` hangs on a broken link.
+- Some announced deletions stay unpurged for minutes, mostly after a restart. Jetstream sends the deletes that a hidden, unloaded account commits.
+- The checked upgrade had three lags of 11 to 16 s, on shared cores.
 
 ## Fixed, but not yet tried by a new tester
 
-Voters, probes and drain; accounts and relays; labels and rankings; whole answers; Tap and handles; the sinks; the pages; the fixes of fixes-1, 2, 4, 5 and 6.
+Everything after c94cad89: mixed restores, the filling of salvages, the check of a base, lists and their age, the backlinks' version at the raise, Tap's repeats, snapshots of volumes, crowds of readers, the scrub of app rows, handles, ranks of clients, and mends-1 to 3. Also ClickHouse's changes, Tap's resumed ids, deputies, wrong clocks and the pages.
+
+Several of these tests were never seen failing without their fix: those of mends-1 to 3, t-clients-1, K154, ledger-6, app rows and `pace`, two in `jetstream`, five of recovery, and seven of voters.
 
 ## Changed tests
 
-A second reader found 32 as strict, and three weaker. `endUnheard` is mended. These are left:
+[The second reading](finds/second-reading.md) found ten weaker. The labels' test and `linkCut` are mended. `TestAPurgedPersonIsNeitherServedNorKept` should search for all but the sealed keys before its jump of eight days. `TestZoneSeeds` wipes one of five copies again, but needs the zone back and `trust-disk`, which the last release did not.
 
-- `TestZoneSeeds` no longer wipes one of five copies while a zone is out. **When its stand-in, `TestFiveCopiesLoseADiskWhileTwoAreDown`, was made to start the wiped node and try a write before `TrustDisks`, it did not end in 50 s.** That is untraced, and may be a stop that `trust-disk` does not cure.
-- The fate `leaveCopy` in `exportdown_test.go` now has the relay's word. The old fate should come back beside it, and require only that the account is hidden.
+## Tests that have failed by chance
 
-These have had no second reader: `await-ready` accepts that `/restartz` names a broken link, once the scenario has cut one. The long stories of `TestRefills` have two hours of virtual time, and not 30 minutes. And the order in `TestLatestOrderChild` above.
+- `replica.TestANodeCanBeAddedWhileMostDisksAreFull`: "more disks than needed spent their reserve", in about 6 of 9,600 runs. Untraced.
+- `upgrades.TestAnErasureWaitsForTheBacklogsOfFormat1`: once, waiting for the wipe. The real disk was nearly full then, which would explain it. About 60 later runs passed.
 
 ## Not yet run
 
-Fresh seeds at scale. The earlier groups of cases. A checked upgrade from 45b8896 on the newest code (`ops/checker/run.sh` among the scripts). The cost of any fix but the bucket's.
+1,000 fresh seeds. Any whole group of cases on the newest code: on 111da61e, `orders`, `buckets` and `answers` passed, as did 50 runs of `fuzz`. In `sync` and `reports`, K06 and K29 fail as before, and backup-3 failed in its set-up. A checked upgrade on the newest code (`ops/checker/run.sh`; it passed on 111da61e). The cost of any fix but the bucket's. The sink on a long-term release of ClickHouse.
 
 ## By reading
 
-- `MayBeOld`, `Witness` and `shard.present` are used before the raise. A rollback in the middle of a recovery is untested.
-- The call `tap.open`, a field of `tap.look`, and the slots that sinks-7 changes are not behind version 6, and were not tried beside 45b8896. conn-2, conn-7 and t-clients-4 have no test of their own.
+- `layout.Present`, `Recovered.Accepted`, the call `restore.presents` and some optional fields of backups are used before the raise.
 - `Shard.VersionIn` does not know the state row's `Hosted` and `TakenDownAt`.
-- The fix of quorum-12 lets an operator split a cluster by removing each side of a partition from the other.
-- A relay's routine listing counts as a gap, so first loads ask it about each account meanwhile.
-- The pass over `queryLabels` begins again when its follower moves.
-- A damaged manifest keeps erased data past its date.
+- The pass over `queryLabels` begins again when its follower moves. feeds-9 is not fixed.
+- A flood of `/restartz` counts against everybody's sockets.
 - `TestRequestsOfAFrozenNodeAreNotRefused` only calls its mock. Some tests take bytes from `crypto/rand`. `ExpectFailure` has no time limit.
