@@ -30,8 +30,11 @@ func (r *Repo) Account(w World, c Claim) {
 		if r.Rev == 0 {
 			r.discover(w)
 		}
-	case !c.Active && !c.TakenDown() && c.Date != 0 && c.Date < r.ActivatedOn && r.Said == "":
-		// A late relay's copy of an event that has been undone. The date may be wrong. A takedown may be the relay's own, so it always hides.
+	case !c.Active && c.Date != 0 && c.Date < r.ActivatedOn && r.Said == "":
+		// A late relay's copy of an event that has been undone. The date may be wrong, and a takedown may be the relay's own.
+		if r.noteEvent(w, c); c.TakenDown() {
+			r.Heard = c.status()
+		}
 		r.askHost()
 		r.Epoch++
 	case r.ID != 0 || c.TakenDown():
@@ -153,6 +156,7 @@ func (s *State) Hearsay(other Claim) Claim {
 // Decided ends a check, or a fetch that was refused, with the word that decides.
 func (r *Repo) Decided(w World, c Claim, by Party) {
 	tries, wasContradicted := r.CheckFailures, r.Problem == contradictedByRelay
+	takedown := r.TakedownStatus()
 	r.endCheck(w)
 	r.Hosted = r.Hosted || (by == ByHost || by == ByExport) && c.status() != Deleted
 	if strings.HasPrefix(r.Problem, aboutStatus) || strings.HasPrefix(r.Problem, aboutHiding) {
@@ -164,7 +168,7 @@ func (r *Repo) Decided(w World, c Claim, by Party) {
 	case !c.Active:
 		r.denied(w, c, by)
 	case r.Takedowns.stand():
-		r.say(w, ByRelay, Takendown)
+		r.say(w, ByRelay, takedown)
 		r.explain(heldByRelay)
 	case r.staysDisavowed(c):
 		r.withhold(w)

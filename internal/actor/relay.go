@@ -114,6 +114,14 @@ func (s *State) DoubtsLifting(w World, relay string) bool {
 	return s.HeldBy(relay) && (recent(w, s.TakenDownAt) || s.TakenDownAt == 0 && (Claim{Status: s.Heard}).TakenDown())
 }
 
+// TakedownStatus is for a takedown that stands without a relay's answer: the status that caused the check, if that was one.
+func (s *State) TakedownStatus() string {
+	if (Claim{Status: s.Heard}).TakenDown() {
+		return s.Heard
+	}
+	return Takendown
+}
+
 // askAfterLag has the account checked when a relay's answer can no longer be from before its takedown.
 func (r *Repo) askAfterLag(w World) {
 	if !r.Check {

@@ -4,6 +4,8 @@
 
 **Cause.** The new rule that an outdated event only has the host asked also took takedowns. It noted them as the relay's, so the check doubted the relay's "active" and hid the account anyway, but by then the event's own status was lost.
 
-**Fix.** A takedown hides at once with its own status, whatever its date, as it did before that rule. Believing the relay's answer would also have passed the seed, but a misdated takedown and a lagging answer would then serve the account.
+**Fix.** The check remembers the event's status, and a takedown that stands without an answer has that. Believing the relay's answer would also have passed the seed, but a misdated takedown and a lagging answer would then serve the account.
+
+**Failed try.** Hiding at once, whatever the date. With the host down the account then stayed hidden, and `TestARelaysWordCountsInItsOrder` failed.
 
 **Test.** That seed.

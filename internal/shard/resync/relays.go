@@ -29,10 +29,10 @@ func (j *Job) relayTakedown(state *actor.State) (standing actor.Claim, failure e
 		case claim.TakenDown():
 			return claim, nil
 		case err == nil && doubted:
-			standing = actor.Claim{Status: actor.Takendown, Relay: relay, Doubted: true}
+			standing = actor.Claim{Status: state.TakedownStatus(), Relay: relay, Doubted: true}
 		case err == nil || !state.HeldBy(relay), errors.Is(err, hosts.ErrNoAnswer) && state.CarriedBy(relay):
 		case errors.Is(err, hosts.ErrNoAnswer):
-			standing = actor.Claim{Status: actor.Takendown, Relay: relay}
+			standing = actor.Claim{Status: state.TakedownStatus(), Relay: relay}
 		default:
 			failure = err
 		}
