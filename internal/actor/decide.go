@@ -51,7 +51,7 @@ func (s *State) Objection() string {
 	case s.Said == Deleted:
 		return Deactivated
 	case s.Takedowns.stand():
-		return cmp.Or(s.Said, Takendown)
+		return cmp.Or(s.Said, s.TakedownStatus())
 	}
 	return s.Said
 }
