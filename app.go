@@ -33,6 +33,9 @@ type AppConfig struct {
 	// counters leave them out. The app gets a [Withdraw], and on the account's return a [Snapshot]
 	// from nothing. Raise Version to change it.
 	ActiveOnly bool
+	// KeepPrivateKeys has a purged account that returns start with all its private keys, as the [Purge]
+	// left them, and not from nothing. The Purge must then delete those that say what it has undone.
+	KeepPrivateKeys bool
 	// Previous is an earlier version that a mirror may still have. Such a mirror feeds it, and
 	// readers use it, until this one is complete. It is then dropped. No mirror builds it anew.
 	Previous *AppConfig
@@ -42,7 +45,7 @@ type AppConfig struct {
 }
 
 func (c AppConfig) inner() app.Config {
-	inner := app.Config{Name: c.Name, Version: c.Version, ActiveOnly: c.ActiveOnly, ClusterVersion: c.ClusterVersion}
+	inner := app.Config{Name: c.Name, Version: c.Version, ActiveOnly: c.ActiveOnly, KeepPrivateKeys: c.KeepPrivateKeys, ClusterVersion: c.ClusterVersion}
 	if c.App != nil {
 		inner.App = app.Func(func(ctx context.Context, change *app.Change, b *app.Batch) error {
 			return c.App.Apply(ctx, changeOf(change), (*Batch)(b))
@@ -68,7 +71,7 @@ const (
 	// Identity means that the handle, host or key changed. It has no ops.
 	Identity Kind = Kind(app.Identity)
 	// Purge deletes every record of an account that is gone. Should it return, the next change
-	// has all its records again, and the private keys that Purge did not delete may be back.
+	// starts from nothing. After it, private keys that neither change has used may be back.
 	Purge Kind = Kind(app.Purge)
 	// Withdraw deletes every record of a hidden account, for an app that is ActiveOnly. The app
 	// hears no more of the account unless it returns, and the next change then starts from nothing.

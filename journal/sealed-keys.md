@@ -19,7 +19,20 @@ These were compared by reading, and only the last was built.
 - A tombstone is sealed too, since a recovery can undo it.
 - Seals begin with version 6. An older program would never drop the keys.
 
-## Open (mends-5)
+## Which keys come back (mends-5)
 
-An independent, model-run test showed that price: an app that counts accounts down in `Purge` and leaves its key is one short after a return.
-Dropping the keys that a purge has read was written, and not kept. That app reads none, and another would lose a key that it had only looked at. An option for each app is left to try.
+The first choice above broke released apps, which were promised that a return starts from nothing. It now holds only for an app that sets `KeepPrivateKeys`.
+
+| Default | K168's app (counts live commits) | mends-5's app (counts each account once) |
+|---|---|---|
+| All keys, before the first change | right | wrong for good |
+| None without the option | loses its key | right |
+| All but those that the purge read (written, not kept) | right | wrong: it reads none |
+| None if the purge changed a counter | loses its key once a record has a counted word | right |
+| **The first change starts from nothing, and keys that it does not write follow** | right | right |
+
+What a load writes can be made again, so it need not be kept. Two more signs show that a key is spent: the purge wrote it or acted on it, or the app passed over the purge's records and reads the return's.
+
+**No rule is exact for every released app.** One app notes each commit in a key, and another each status. Neither touches its key in a purge or a load. The mirror sees the same calls, and the first wants its key back while the second does not.
+The key comes back, since an app can be rebuilt and a lost key cannot. The last of `returnStories` shows that, and is expected to fail.
+In the other direction, a key that a load does write, such as the date of first sight, starts anew without the option, as it did in the release.

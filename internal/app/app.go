@@ -37,6 +37,9 @@ type Config struct {
 	// counters leave them out. The app gets a [Withdraw], and on the account's return a [Snapshot]
 	// from nothing. Raise Version to change it.
 	ActiveOnly bool
+	// KeepPrivateKeys has a purged account that returns start with all its private keys, as the [Purge]
+	// left them, and not from nothing. The Purge must then delete those that say what it has undone.
+	KeepPrivateKeys bool
 	// Previous is an earlier version that a mirror may still have. Such a mirror feeds it, and
 	// readers use it, until this one is complete. It is then dropped. No mirror builds it anew.
 	Previous *Config

@@ -22,7 +22,7 @@ type Batch struct {
 	log   func(item []byte)
 	now   time.Time
 	err   error
-	put   map[string]bool // the private keys that a purge has set; nil in any other change
+	use   *Use // nil unless the change is watched
 }
 
 // NewBatch returns a batch that writes rows to draft and items to log.
@@ -30,33 +30,27 @@ func NewBatch(draft *layers.Draft, space layers.Space, log func(item []byte)) *B
 	return &Batch{draft: draft, space: space, log: log}
 }
 
-// Begin readies b for a change. Call end after Apply: no private key outlives a purge.
-func Begin(b *Batch, c *Change) (end func()) {
-	if b.now = c.Time; c.Kind != Purge {
-		return func() {}
-	}
-	b.put = map[string]bool{}
-	return func() {
-		for key := range b.put {
-			b.Delete([]byte(key))
-		}
-	}
-}
+// Begin readies b for a change.
+func Begin(b *Batch, c *Change) { b.now = c.Time }
 
 // Failure returns the first misuse of b.
 func Failure(b *Batch) error { return b.err }
 
 // Get returns the value of a key that is private to this repo, or nil. It sees
 // every earlier write for the repo, this batch's included.
-func (b *Batch) Get(key []byte) []byte { return b.draft.Get(b.space, key) }
+func (b *Batch) Get(key []byte) []byte {
+	value := b.draft.Get(b.space, key)
+	if value != nil {
+		b.use.note(key, keyRead)
+	}
+	return value
+}
 
 // Put sets a private key.
 func (b *Batch) Put(key, value []byte) {
 	if b.fits(key, value) {
 		b.draft.Put(b.space, key, present(value))
-		if b.put != nil {
-			b.put[string(key)] = true
-		}
+		b.use.note(key, keyPut)
 	}
 }
 
@@ -64,6 +58,7 @@ func (b *Batch) Put(key, value []byte) {
 func (b *Batch) Delete(key []byte) {
 	if b.fits(key, nil) {
 		b.draft.Put(b.space, key, nil)
+		b.use.note(key, keyDeleted)
 	}
 }
 
@@ -79,6 +74,7 @@ func (b *Batch) Index(key, value []byte) {
 func (b *Batch) Unindex(key []byte) {
 	if b.fits(key, nil) {
 		b.draft.Index(b.space, key, nil)
+		b.use.noteShared()
 	}
 }
 
@@ -89,6 +85,7 @@ func (b *Batch) Lookup(key []byte) []byte { return b.draft.Indexed(b.space, key)
 func (b *Batch) Add(key []byte, delta int64) {
 	if b.fits(key, nil) {
 		b.draft.Add(b.space, key, delta)
+		b.use.noteShared()
 	}
 }
 
@@ -96,6 +93,7 @@ func (b *Batch) Add(key []byte, delta int64) {
 func (b *Batch) AddUntil(key []byte, delta int64, until time.Time) {
 	if b.fits(key, nil) {
 		b.draft.AddUntil(b.space, key, delta, until, b.now)
+		b.use.noteShared()
 	}
 }
 
@@ -104,6 +102,7 @@ func (b *Batch) AddUntil(key []byte, delta int64, until time.Time) {
 func (b *Batch) Append(item []byte) {
 	if b.fits(nil, item) {
 		b.log(item)
+		b.use.noteShared()
 	}
 }
 

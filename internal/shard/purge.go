@@ -7,7 +7,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/shard/change"
-	"github.com/larkfeed/atmirror/internal/store"
 )
 
 const (
@@ -54,9 +53,8 @@ func (l *Leader) purge(did string, due func(*actor.State) bool) change.Bulk {
 				l.fail(p.Writes.ClearInbox(l.view, r.ID))
 				r.ClearedInbox()
 				p.Writes.Retire(r.ID, r.DID)
-				if r.Emptied(l.log.NewRepo()); p.Seals() {
-					p.Writes.PutSeal(store.Seal{Heir: r.ID, Retired: base.ID, DID: did, Until: w.Now.Add(sealedFor), Announcer: base.DeletedBy()})
-				}
+				r.Emptied(l.log.NewRepo())
+				p.PutSeal(r.ID, w.Now.Add(sealedFor))
 				if r.NeedsPurge() {
 					r.Purged()
 				}

@@ -9,12 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/query"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // playStories runs each in a child that calls playStory.
@@ -55,7 +53,7 @@ const bulkyKeys = 300
 
 func (m *mirror) keep() keeper {
 	k := keeper{m, m.people[0]}
-	m.cfg.Apps = []app.Config{{Name: "keeper", Version: 1, App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
+	m.cfg.Apps = []app.Config{{Name: "keeper", Version: 1, KeepPrivateKeys: true, App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
 		if c.DID != k.p.DID || c.Kind != app.Snapshot && c.Kind != app.Purge {
 			return nil
 		}
@@ -129,7 +127,7 @@ func sealStories() []story {
 		keeper{m, m.people[0]}.bringBack(true)
 		sums, err := m.node.Reader("census").Sum(m.ctx, [][]byte{key})
 		require.NoError(m.t, err)
-		testenv.ExpectFailure(m.t, func(t assert.TestingT) { assert.EqualValues(t, len(m.people), sums[0]) })
+		require.EqualValues(m.t, len(m.people), sums[0])
 	}}, {"that happens twice", func(m *mirror) {
 		m.keep().remove().bringBack(true).remove().bringBack(true).expect("snapshot purge snapshot purge snapshot ", bulkyKeys-1, 1)
 	}}, {"its host lacks it for a while", func(m *mirror) {

@@ -168,6 +168,7 @@ type Version struct {
 	version    int
 	handler    app.App // nil if this node lacks it
 	activeOnly bool
+	keepsKeys  bool
 	lapsed     atomic.Bool
 	stacks     rate.Sometimes // a bug that panics on every repo must not fill the disk with them
 
@@ -181,6 +182,9 @@ type Version struct {
 	blank        bool      // it was added stopped, and has no rows
 }
 
+// KeepsKeys is [app.Config.KeepPrivateKeys].
+func (a *Version) KeepsKeys() bool { return a.keepsKeys }
+
 // is needs the log's lock.
 func (a *Version) is(name string) bool { return a.name == name && !a.row.Dropping }
 
@@ -191,7 +195,7 @@ func (r *Registry) newVersion(row store.App) *Version {
 	is := func(c app.Config) bool { return c.Name == row.Name && c.Version == row.Version }
 	all := app.WithPrevious(r.config.Program)
 	if i := slices.IndexFunc(all, is); i >= 0 {
-		a.handler = all[i].App
+		a.handler, a.keepsKeys = all[i].App, all[i].KeepPrivateKeys
 	}
 	return a
 }

@@ -27,11 +27,12 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 	defer ahead.closeRows()
 	draft := layers.NewDraft(s.View.Shard, base.ID, ahead)
 	defer draft.Close()
-	p.seals = p.maySeal(base, change.Kind)
-	seal, endsSeal, err := p.unseal(base, change.Kind, draft)
+	p.seal = p.newSeal(base, &change)
+	seal, endsSeal, err := p.endedSeal(base, change.Kind)
 	if err != nil {
 		return err
 	}
+	returns := endsSeal && change.Kind != app.Purge && givesBack(seal, base)
 	var failure error // of the engine's own, while an app was running
 	change.Time, change.Ops = s.Date(change.Rev), p.iterate(ops, &failure)
 	inline := 0 // bytes of items that are to go into the entry that publishes
@@ -50,10 +51,14 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 			}
 		})
 		own := change
-		end := app.Begin(batch, &own)
-		err := s.Apps.Apply(p.ctx, a, &own, batch)
-		if !p.seals {
-			end()
+		var err error
+		switch app.Begin(batch, &own); {
+		case change.Kind == app.Purge:
+			err = p.applyPurge(a, &own, batch)
+		case returns:
+			err = p.applyReturn(a, &own, batch, draft, seal)
+		default:
+			err = s.Apps.Apply(p.ctx, a, &own, batch)
 		}
 		if own := errors.Join(failure, draft.Err()); own != nil {
 			return own
@@ -73,7 +78,7 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 		}
 	}
 	if change.Kind == app.Purge {
-		if !p.seals {
+		if p.seal == nil {
 			draft.Purge()
 		}
 		for a := range p.apps.Fed {

@@ -61,8 +61,8 @@ type Prepared struct {
 	repo    uint32 // whose rows these are
 	rows    []atp.Op
 	stages  []layers.Layer
-	seals   bool
-	release []func() // once it is applied or abandoned
+	seal    *store.Seal // that a purge is to leave
+	release []func()    // once it is applied or abandoned
 	// unsure names the repo if the ops come from what could be read of its damaged copy, and misled the apps that got them.
 	unsure string
 	misled []*apps.Version

@@ -3,35 +3,71 @@ package change
 import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
-// Seals reports whether RunApps has left a purged account's private keys in place. The caller must then write a [store.Seal].
-func (p *Prepared) Seals() bool { return p.seals }
+// Seals reports whether RunApps has left a purged account's private keys in place.
+func (p *Prepared) Seals() bool { return p.seal != nil }
 
-// maySeal reports whether a change is a purge that the operator has not ordered.
-func (p *Prepared) maySeal(base *actor.State, kind app.Kind) bool {
-	if kind == app.Purge && base.Loaded() && base.Status == actor.Deleted && p.shard.Log.Version() >= version.Sixth {
-		for range p.apps.Fed {
-			return true
-		}
+// PutSeal follows a purge, and writes its seal if it has one. heir is the repo's new ID.
+func (p *Prepared) PutSeal(heir uint32, until actor.Time) {
+	if p.seal != nil {
+		p.seal.Heir, p.seal.Until = heir, until
+		p.Writes.PutSeal(*p.seal)
 	}
-	return false
 }
 
-// unseal returns the seal that a change ends, if any. If the account has returned, it puts the keys into draft.
-func (p *Prepared) unseal(base *actor.State, kind app.Kind, draft *layers.Draft) (seal store.Seal, ends bool, err error) {
-	loads := kind == app.Commit || kind == app.Snapshot
-	if base.Loaded() || base.Rev == 0 || !loads && kind != app.Purge {
-		return seal, false, nil
-	}
-	seal, ends, err = p.shard.View.Seal(base.ID)
-	if ends && loads && seal.Until != 0 && (seal.Announcer == "" || seal.Announcer != base.Host) {
-		for a := range p.apps.Fed {
-			draft.Inherit(p.shard.View, layers.Space{App: a.ID(), Repo: seal.Retired})
+// newSeal returns nil unless the change is a purge that the operator has not ordered.
+func (p *Prepared) newSeal(base *actor.State, c *app.Change) *store.Seal {
+	if c.Kind == app.Purge && base.Loaded() && base.Status == actor.Deleted && p.shard.Log.Version() >= version.Sixth {
+		for range p.apps.Fed {
+			return &store.Seal{Retired: base.ID, DID: c.DID, Announcer: base.DeletedBy()}
 		}
 	}
-	return seal, ends, err
+	return nil
+}
+
+// endedSeal returns the seal that a change ends, if any.
+func (p *Prepared) endedSeal(base *actor.State, kind app.Kind) (store.Seal, bool, error) {
+	if base.Loaded() || base.Rev == 0 || kind != app.Commit && kind != app.Snapshot && kind != app.Purge {
+		return store.Seal{}, false, nil
+	}
+	return p.shard.View.Seal(base.ID)
+}
+
+// givesBack reports whether the keys are whole, and the account that returns is the one that had them.
+func givesBack(seal store.Seal, base *actor.State) bool {
+	return seal.Until != 0 && (seal.Announcer == "" || seal.Announcer != base.Host)
+}
+
+func (p *Prepared) applyPurge(a *apps.Version, c *app.Change, b *app.Batch) error {
+	use := app.Watch(b, c)
+	err := p.shard.Apps.Apply(p.ctx, a, c, b)
+	if p.seal == nil || !a.KeepsKeys() {
+		use.DeleteSpent()
+	}
+	if p.seal != nil && !use.ReadOps {
+		p.seal.Unread = p.seal.Unread.With(a.ID())
+	}
+	return err
+}
+
+// applyReturn gives an app its sealed keys. Unless it has asked for all, it may count on starting from nothing.
+// So it does, and then gets the keys that the records have not made again.
+func (p *Prepared) applyReturn(a *apps.Version, c *app.Change, b *app.Batch, draft *layers.Draft, seal store.Seal) error {
+	sealed := layers.Space{App: a.ID(), Repo: seal.Retired}
+	if a.KeepsKeys() {
+		draft.Inherit(p.shard.View, sealed, func([]byte) bool { return false })
+		return p.shard.Apps.Apply(p.ctx, a, c, b)
+	}
+	use := app.Watch(b, c)
+	err := p.shard.Apps.Apply(p.ctx, a, c, b)
+	// An app that reads records, but not a purge's, has left their keys to the mirror. Some of those records may be gone.
+	if leftToMirror := use.ReadOps && seal.Unread.Has(a.ID()); err == nil && !leftToMirror {
+		draft.Inherit(p.shard.View, sealed, use.Wrote)
+	}
+	return err
 }

@@ -16,14 +16,14 @@ func EndSeal(w *store.Writes, s store.Seal) {
 	putOpenRow(w, nil, &kv.Row{Key: Space{}.start(nil, kindPurged).U32(s.Retired), Deleted: true})
 }
 
-// Inherit copies the private keys that an app has under a retired ID to the draft's repo.
-func (d *Draft) Inherit(v store.View, from Space) {
+// Inherit copies the private keys that an app has under a retired ID to the draft's repo, but for those that are outdated.
+func (d *Draft) Inherit(v store.View, from Space, outdated func(name []byte) bool) {
 	prefix := from.private(nil, nil)
 	for span, more := (kv.Span{Lo: prefix, Hi: prefix.End()}), true; more && d.err == nil; {
 		page, err := readRows(v, from, span)
 		d.fail(err)
 		for _, row := range page {
-			if span.Lo = kv.After(row.Key); !row.Deleted {
+			if span.Lo = kv.After(row.Key); !row.Deleted && !outdated(row.Key[len(prefix):]) {
 				d.Put(Space{App: from.App, Repo: d.Repo}, row.Key[len(prefix):], row.Value)
 			}
 		}
