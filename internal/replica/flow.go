@@ -82,7 +82,15 @@ func (g *group) needsReserveOf(node uint64) bool {
 	able := slices.DeleteFunc(g.members.allVoters(), func(voter uint64) bool {
 		return g.hasRoom(voter) || !g.host.Live(voter) || g.brimming(g.host.peer(voter).flags.Load())
 	})
-	slices.SortStableFunc(able, func(a, b uint64) int { return cmp.Compare(followers[b].Match, followers[a].Match) })
+	slices.SortStableFunc(able, func(a, b uint64) int { return cmp.Compare(mayHave(followers[b]), mayHave(followers[a])) })
 	i := slices.Index(able, node)
 	return i >= 0 && !g.members.quorum(func(voter uint64) bool { return g.hasRoom(voter) || slices.Contains(able[:i], voter) })
+}
+
+// mayHave is how far a follower's log agrees with the leader's, at best. A new leader has no match for any.
+func mayHave(pr tracker.Progress) uint64 {
+	if pr.State == tracker.StateProbe {
+		return max(pr.Next, 1) - 1
+	}
+	return pr.Match
 }

@@ -1,15 +1,18 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -124,5 +127,35 @@ func TestADroppedReplicaFreesAFullDisk(t *testing.T) {
 		n = full.start()
 		n.wait(4)
 		require.Zero(t, n.db.Metrics().Compact.Count)
+	})
+}
+
+func TestANewLeaderSpendsTheReserveOfTheDiskThatIsLeastBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net := newNetwork(t)
+		var held atomic.Pointer[machine]
+		net.sending = func(to *machine, lane Lane, _ []byte) {
+			if to == held.Load() && lane == LaneEntries {
+				time.Sleep(2 * testTick)
+			}
+		}
+		machines := slices.Clone(net.add(3))
+		slices.SortFunc(machines, func(a, b *machine) int { return cmp.Compare(a.up().ID(), b.up().ID()) })
+		found(t, 1, machines...)
+		behind, first, next := machines[0], machines[1], machines[2]
+		net.onLeader(0, transferTo(first))
+		setFree(behind, justFull)
+		for _, m := range machines[1:] {
+			net.eventually("its peers know", func() bool { return m.up().peer(behind.up().ID()).flags.Load()&flagFull != 0 })
+		}
+		net.set(0, "a", []byte("1"), first)
+		next.shows(0, "a", "1")
+
+		// The new leader hears from the disk that is behind before it hears from the other.
+		held.Store(first)
+		setFree(first, justFull)
+		net.leader(0, next)
+		next.up().wait(4 * idleTicks)
+		require.Empty(t, get(behind.up().db, key(0, "a")))
 	})
 }
