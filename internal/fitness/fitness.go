@@ -61,6 +61,9 @@ const (
 	newsTime = 200 * time.Millisecond
 	// Full cores delay every message, so they widen the margins of round trips by busyMargin.
 	busyMargin = 50 * time.Millisecond
+	// They stretch every other wait too, even a sync or a dial. So while its peers are as full, and could not do
+	// its work, a node's flaws must be worse by crowdedMargin, and outlast a second check of a server.
+	crowdedMargin, crowdedPatience = time.Second, recheckEvery + time.Second
 	// A node turns clients away once a flaw has shown over failingAfter, and until it has been gone for firstRest.
 	failingAfter = 500 * time.Millisecond
 	// Some flaws show only under work. So a node rests restGrowth times longer each time that work brings one back.
@@ -153,6 +156,9 @@ func (j *Judge) Step(now time.Time, own Waits, coresFull bool, peers []Peer) (v 
 		}
 		if kind.isRoundTrip() && coresFull {
 			rule.margin += busyMargin
+		}
+		if crowded {
+			rule.margin, rule.patience = rule.margin+crowdedMargin, max(rule.patience, crowdedPatience)
 		}
 		if usual := usual(kind, peers); usual == Unknown || kind == Commits && crowded || own[kind] <= kind.factor()*usual+rule.margin {
 			j.tooLongSince[kind] = time.Time{}

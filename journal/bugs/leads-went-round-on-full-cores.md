@@ -12,5 +12,24 @@
 
 **Tests.** `fitness.TestLateCommitsOnFullCoresAreAFlawOnlyIfMostPeersHaveRoom` and `cluster.TestAReturningNodeTakesLeadsFromTheNodeWithMostFirst`. The second fix has none.
 
-**Still open.** On three nodes of one core at 10,000 commits a second, one run reached 6.5 s, and had 4.5 s half a minute later. Late commits gave no verdict, but slow round trips and late timers gave one each,
-and one node again led all 64 shards. `fitness.TestLateTimersOnFullCoresMoveNoLeadsToPeersThatAreFullToo` is expected to fail.
+## The other flaws
+
+With late commits excused, full cores gave verdicts of every other kind: slow round trips, late timers, a slow disk that was in memory. Each put a third of the cores out of use for 20 s.
+
+**A wrong guess.** That only timers and messages need wider margins. The next run found a node that "cannot reach the directory", as its dial had waited for CPU.
+
+**Fix.** While a node and half its peers are full, every flaw needs a second more, and must last 3 s. That outlasts a second check of a server.
+
+**Cost.** On such a cluster a real flaw moves leads up to 4 s later, and a mild one does not.
+
+**Tests.** `fitness.TestLateTimersOnFullCoresMoveNoLeadsToPeersThatAreFullToo` and `TestOnFullCoresOnlyAFlawThatLastsMovesLeads`.
+
+Three nodes of one core, at 12,000 commits a second, which fills 90 to 100% of each before the restart:
+
+| Rule | Runs with a verdict | Longest lag |
+|---|---|---|
+| Before | 2 of 2 | 22 and 17 s |
+| Timers and messages | 1 of 2 | 20 and 3 s |
+| Every flaw | 0 of 3 | 23, 13 and 13 s |
+
+**Still open.** The leads now stay even, but cores that are so full have nothing to catch up with. The lag was level 45 s later. At 10,000 a second it stayed within 3 s, even before this fix.
