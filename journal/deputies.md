@@ -22,7 +22,7 @@ A plain head count was my first mistake: with zones of 3, 1 and 1 nodes, losing 
 So with three zones or more, one zone counts for no more than all the others.
 A leader whose claim ran out starts again as a new owner would, with a single request.
 
-The deputy must hold a replica of the shard, since only that has the saved limits and pauses. Any other node would have to be refused to learn a hidden limit again.
+The deputy must hold a replica of the shard, since only that has the saved limits and pauses. Any other node would have to be refused to learn a hidden limit again. [After 335 s with no such node](bugs/no-deputy-without-a-copy.md), that is the lesser harm.
 
 ## What it costs
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/hosts/budget"
 	"github.com/larkfeed/atmirror/internal/hosts/claim"
 	"github.com/larkfeed/atmirror/internal/hosts/permit"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -20,7 +21,11 @@ import (
 // A host's repos are in all shards, and its budget is in one. While that one has no leader, a node that
 // holds one of its replicas grants the permits and lists the hosts as its deputy. It starts from what is saved, and can save nothing.
 
-const deputyInterval = 250 * time.Millisecond
+const (
+	deputyInterval = 250 * time.Millisecond
+	// Once nobody has kept a shard's budgets for forgottenAfter, every pause in them is over. Then a node without a replica will do.
+	forgottenAfter = budget.MaxPause + 5*time.Second
+)
 
 var errNoClaim = errors.New("too few nodes agree that this one keeps the shard's budgets")
 
@@ -137,12 +142,19 @@ func keepLease(ctx context.Context, desk *permit.Desk, c *claim.Claim, confirm f
 	})
 }
 
-// watchLeaders offers this node as the deputy of each shard that it holds, while that has no leader.
+// watchLeaders offers this node as the deputy of each shard that has no leader.
 func (s *Service) watchLeaders(ctx context.Context) {
 	serving := map[int]context.CancelFunc{}
+	keptAt, inTouch := map[int]time.Time{}, false
 	every(ctx, deputyInterval, func() {
+		// A node that hears no leader at all may be cut off from the deputy too.
+		wasInTouch := inTouch
+		inTouch = false
 		for shard := range s.cluster.Shards() {
-			leaderless, _ := s.claims.Leaderless(shard)
+			leaderless, deputy := s.claims.Leaderless(shard)
+			if inTouch = inTouch || !leaderless; !leaderless || deputy != 0 || !wasInTouch {
+				keptAt[shard] = time.Now()
+			}
 			switch desk, open := s.deputyDesks.Load(shard); {
 			case open && leaderless:
 				desk.(*permit.Desk).Unsaved() // This forgets idle hosts.
@@ -151,14 +163,14 @@ func (s *Service) watchLeaders(ctx context.Context) {
 				serving[shard]()
 				s.background.Go(func() { s.broker.HandOver(ctx, desk.(*permit.Desk)) })
 			case leaderless:
-				serving[shard] = s.deputize(ctx, shard)
+				serving[shard] = s.deputize(ctx, shard, time.Since(keptAt[shard]) > forgottenAfter)
 			}
 		}
 	})
 }
 
-// deputize opens a desk from this node's replica of a shard. It returns nil if there is none.
-func (s *Service) deputize(ctx context.Context, shard int) (stop context.CancelFunc) {
+// deputize opens a desk from this node's replica of a shard. It returns nil if there is none, unless the budgets are forgotten.
+func (s *Service) deputize(ctx context.Context, shard int, forgotten bool) (stop context.CancelFunc) {
 	desk, owned := s.newDesk(), false
 	desk.First() // Its claim holds only once the leader's permits have lapsed.
 	err := s.cfg.LocalRows(shard, func(key string, value []byte) {
@@ -168,7 +180,7 @@ func (s *Service) deputize(ctx context.Context, shard int) (stop context.CancelF
 		}
 		owned = owned || key == epochRow
 	})
-	if err != nil || !owned {
+	if err != nil || !owned && !forgotten {
 		return nil
 	}
 	s.deputyDesks.Store(shard, desk)

@@ -23,7 +23,7 @@ func TestAHostIsListedWhileItsOwnersShardHasNoMajority(t *testing.T) {
 
 func TestDeputyChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
-		r, repo := stopAHostsShard(ctx, t)
+		r, repo := stopAHostsShard(ctx, t, 3)
 		held := repo.State().Rev
 		r.inject(sim.Fault{Kind: "lose-last"}, repo)
 		time.Sleep(time.Second)
@@ -40,7 +40,7 @@ func TestADeputyReadsItsHostsStreams(t *testing.T) {
 
 func TestDeputyStreamChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
-		r, repo := stopAHostsShard(ctx, t)
+		r, repo := stopAHostsShard(ctx, t, 3)
 		require.NoError(t, r.world.Inject(sim.Fault{Kind: "relay-down"}))
 		time.Sleep(30 * time.Second)
 		exports := r.world.Stats().Exports
@@ -53,12 +53,34 @@ func TestDeputyStreamChild(t *testing.T) {
 	})
 }
 
+func TestAHostIsAskedAgainWhileItsOwnersShardHasNoCopy(t *testing.T) {
+	t.Parallel()
+	out, err := play(t.Context(), os.Args[0], "TestDeputyWithoutACopyChild", 0, t.TempDir())
+	require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
+}
+
+func TestDeputyWithoutACopyChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		r, repo := stopAHostsShard(ctx, t, 1)
+		exports := r.world.Stats().Exports
+		r.inject(sim.Fault{Kind: "lose-last"}, repo)
+		time.Sleep(time.Second)
+		r.inject(sim.Fault{Kind: "commits"}, repo)
+		time.Sleep(315 * time.Second)
+		require.Equal(t, exports, r.world.Stats().Exports, "the host may have asked the lost owner for a pause")
+		r.awaitTruth(ctx, 2*time.Minute, []sim.Repo{repo}, "a repair")
+		r.inject(sim.Fault{Kind: "lose-last"}, repo)
+		time.Sleep(time.Second)
+		r.awaitTruth(ctx, 2*time.Minute, []sim.Repo{repo}, "a sweep")
+	})
+}
+
 // stopAHostsShard returns a repo whose own shard goes on.
-func stopAHostsShard(ctx context.Context, t *testing.T) (*trio, sim.Repo) {
+func stopAHostsShard(ctx context.Context, t *testing.T, replicas int) (*trio, sim.Repo) {
 	const shards = 4
 	d := dice{rand.New(rand.NewPCG(1, 4))}
 	p := Plan{Machines: d.machines(), Scenario: scenario.Scenario{Seed: 1, Cluster: scenario.Cluster{App: "atmirror", Nodes: 5, Shards: shards}}}
-	p.Machines.Replicas = 3
+	p.Machines.Replicas = replicas
 	r := startTrio(ctx, t, p, sim.Config{Seed: 1, Hosts: []sim.HostGroup{{Count: 16}}, Repos: sim.ReposConfig{Count: 96, MedianRecords: 1, MaxRecords: 2}})
 	r.awaitTruth(ctx, convergence, r.repos(), "the start")
 
@@ -67,8 +89,8 @@ func stopAHostsShard(ctx context.Context, t *testing.T) (*trio, sim.Repo) {
 	var killed []int
 	at := slices.IndexFunc(r.repos(), func(repo sim.Repo) bool {
 		others := slices.DeleteFunc(slices.Clone(shardOf(r.world.Hosts()[repo.State().Host].URL)), func(node int) bool { return node == 0 })
-		killed = others[:2] // Node 0 answers the test.
-		return !slices.Contains(shardOf(repo.DID()), killed[0]) || !slices.Contains(shardOf(repo.DID()), killed[1])
+		killed = others[:min(2, len(others))] // Node 0 answers the test.
+		return slices.ContainsFunc(killed, func(node int) bool { return !slices.Contains(shardOf(repo.DID()), node) })
 	})
 	require.GreaterOrEqual(t, at, 0)
 	for _, node := range killed {
