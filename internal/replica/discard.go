@@ -74,7 +74,7 @@ func (g *group) excise() error {
 // exciseMembership takes this package's own rows too, which share a block with the data, and puts them back in the same step.
 func (h *Host) exciseMembership(ctx context.Context) error {
 	db, path := h.cfg.DB, h.tablePath(MetaGroup, 0)
-	state, err := readApplied(db, MetaGroup)
+	state, err := h.loadApplied(MetaGroup)
 	if err != nil {
 		return err
 	}

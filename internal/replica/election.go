@@ -30,6 +30,7 @@ type timers struct {
 	campaigns     int    // since there last was a leader
 	favourite     uint64 // campaigns first, until the group has had a leader
 	declinesUntil int64
+	declines      int
 	giveUpAt      int64  // when an unfit leader stops waiting for its successor to catch up, or 0
 	lastResort    uint64 // the term that this node was asked to lead although it was unfit
 

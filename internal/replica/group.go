@@ -127,7 +127,7 @@ func (s storage) Snapshot() (*pb.Snapshot, error) {
 // load builds the Raft state machine from the log and the data store, which either may be ahead of
 // the other. No storage work is in progress.
 func (g *group) load() error {
-	state, err := rereadApplied(g.host.cfg.DB, g.id)
+	state, err := g.host.loadApplied(g.id)
 	if err != nil {
 		return err
 	}

@@ -54,6 +54,7 @@ type Host struct {
 	peers   sync.Map // uint64 to *peer
 	changes sync.Map // uint16 to *syncx.Broadcast
 	wipes   sync.Map // group -> *wipes
+	states  sync.Map // group -> *atomic.Pointer[applied], as last stored or loaded
 
 	probed    syncx.Broadcast // fires when a probe is answered, and at every tick
 	roster    roster

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // This package's own keys in the data store are a group's prefix, 0, and one of these.
@@ -170,7 +172,7 @@ func readApplied(r pebble.Reader, group uint16) (a applied, err error) {
 	return a, err
 }
 
-// rereadApplied is for a running replica, which cannot go on without it.
+// rereadApplied outlasts a passing error.
 func rereadApplied(r pebble.Reader, group uint16) (a applied, err error) {
 	err = files.Reread(func() (err error) {
 		a, err = readApplied(r, group)
@@ -179,12 +181,30 @@ func rereadApplied(r pebble.Reader, group uint16) (a applied, err error) {
 	return a, err
 }
 
+func (h *Host) stateOf(group uint16) *atomic.Pointer[applied] {
+	return syncx.LoadOrNew[atomic.Pointer[applied]](&h.states, group)
+}
+
+// loadApplied reads a group's row only once, so that no later damage to it can end the process. Nothing may be storing it.
+func (h *Host) loadApplied(group uint16) (applied, error) {
+	known := h.stateOf(group)
+	if known.Load() == nil {
+		a, err := rereadApplied(h.cfg.DB, group)
+		if err != nil {
+			return a, err
+		}
+		known.CompareAndSwap(nil, &a)
+	}
+	return *known.Load(), nil
+}
+
 // store commits b, with the state that it leads to, and closes it.
 func (h *Host) store(b *pebble.Batch, group uint16, a applied) {
 	must(b.Set(ownKey(group, keyState), encode(a), nil))
 	repr := b.Repr() // Commit takes a large one away.
 	done := h.writing(group, repr)
 	must(b.Commit(pebble.NoSync))
+	h.stateOf(group).Store(&a)
 	done()
 	h.wrote(group, repr)
 	must(b.Close())

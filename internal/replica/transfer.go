@@ -39,12 +39,13 @@ func (g *group) successor() uint64 {
 }
 
 // pick returns one of the nodes that pass a test, or 0. Groups pick differently, so that a node's leads spread.
+// So does each decline, or two damaged replicas would pass a lead between them for ever.
 func (g *group) pick(nodes []uint64, passes func(uint64) bool) uint64 {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node uint64) bool { return !passes(node) })
 	if len(nodes) == 0 {
 		return 0
 	}
-	return nodes[int(g.id)%len(nodes)]
+	return nodes[(int(g.id)+g.declines)%len(nodes)]
 }
 
 // Transfer hands the lead to another voter, and returns once another node leads. Proposals wait meanwhile. It fails within
@@ -72,6 +73,7 @@ func (h *Host) Transfer(ctx context.Context, group uint16, to uint64) error {
 		if next := cmp.Or(to, g.successor()); g.ableToLead(next) {
 			if to == 0 {
 				g.declinesUntil = h.now() + declineTicks
+				g.declines++
 			}
 			asked, to, deadline = true, next, h.now()+quorumTicks+staggerTicks
 			g.node.TransferLeader(to)

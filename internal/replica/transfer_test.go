@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -71,4 +74,25 @@ func TestNoLeadIsOfferedToAVoterThatHasYetToApplyAChangeOfMembers(t *testing.T) 
 	release()
 	net.onLeader(0, transferTo(slow))
 	net.leader(0, slow)
+}
+
+func TestALeadThatTwoReplicasCannotUseReachesTheThird(t *testing.T) {
+	for sound := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			net := newNetwork(t)
+			machines := slices.Clone(net.add(3))
+			slices.SortFunc(machines, func(a, b *machine) int { return cmp.Compare(a.up().ID(), b.up().ID()) })
+			found(t, 1, machines...)
+			net.onLeader(0, transferTo(machines[(sound+1)%3]))
+			for passes := 0; ; passes++ {
+				machines[0].up().wait(2 * idleTicks)
+				leader, _ := net.leader(0)
+				if leader == machines[sound] {
+					return
+				}
+				require.Less(t, passes, 3, "the lead goes to and fro")
+				require.NoError(t, leader.up().Transfer(t.Context(), 0, 0))
+			}
+		})
+	}
 }
