@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -14,8 +15,10 @@ const (
 	// leadsPerRound bounds the leads that one node gets for balance's sake in a
 	// round, since each new leader has a backlog to work off.
 	leadsPerRound = 4
-	// yieldTime bounds the wait for a voter with newer apps that is slow, or down, to take a lead.
+	// yieldTime bounds the wait for a voter with newer apps that is slow to take a lead.
 	yieldTime = 8 * time.Second
+	// yieldToAbsent bounds it while that voter is down. With the election before it, commits stay within five seconds.
+	yieldToAbsent = 2 * time.Second
 	// handOverTime bounds a graceful stop's wait for successors. Docker waits 10 s before it kills.
 	handOverTime   = 8 * time.Second
 	handOverSurvey = 300 * time.Millisecond
@@ -131,16 +134,24 @@ func (c *Cluster) Overtaken() bool {
 // yield passes on a lead that this node has just won but should not use, because
 // another voter's apps are ahead. If none can take it the shard is better led here than not at all.
 func (c *Cluster) yield(ctx context.Context, group uint16) bool {
-	for began := time.Now(); time.Since(began) < yieldTime; {
+	return passLead(ctx, func() []replica.Progress {
 		status, _ := c.host.Status(group)
+		return slices.DeleteFunc(slices.Clone(status.Peers), func(p replica.Progress) bool {
+			ahead, _ := c.ahead.Load(NodeID(p.Node))
+			return ahead != true || p.Learner
+		})
+	}, func(to uint64) error { return c.host.Transfer(ctx, group, to) })
+}
+
+// passLead reports whether one of the heirs has taken a lead in time.
+func passLead(ctx context.Context, heirs func() []replica.Progress, transfer func(to uint64) error) bool {
+	for began := time.Now(); time.Since(began) < yieldTime; {
 		worthWaiting := false
-		for _, p := range status.Peers {
-			if ahead, _ := c.ahead.Load(NodeID(p.Node)); ahead == true && !p.Learner {
-				if p.Live && c.host.Transfer(ctx, group, p.Node) == nil {
-					return true
-				}
-				worthWaiting = true
+		for _, p := range heirs() {
+			if p.Live && transfer(p.Node) == nil {
+				return true
 			}
+			worthWaiting = worthWaiting || p.Live || time.Since(began) < yieldToAbsent
 		}
 		if !worthWaiting || !syncx.Sleep(ctx, tendEvery) {
 			break
