@@ -144,7 +144,7 @@ func (ch change) apply(l *layout) error {
 // take; it never lowers the number of copies. The node stays drained, across
 // restarts, until Resume. A node is named by its peer address or its id.
 //
-// Drain returns when that is done. If ctx ends first, the work goes on.
+// Drain returns when that is done. If ctx ends first, or the work stands still, the order holds.
 func (c *Cluster) Drain(ctx context.Context, node string) error {
 	var stuck error
 	hopeful := time.Now() // when nothing last stood in the way
@@ -167,7 +167,7 @@ func (c *Cluster) Drain(ctx context.Context, node string) error {
 
 // Remove drains a node, alive or not, and takes it out of the cluster for good.
 // Where too few nodes remain, shards are left with fewer copies. The node stops
-// by itself. Remove returns when that is done; if ctx ends first, the work goes on.
+// by itself. Remove returns when that is done; if ctx ends first, or the work stands still, the order holds.
 func (c *Cluster) Remove(ctx context.Context, node string) error {
 	return c.administer(ctx, changeRemove, node, func(p *picture, id NodeID) bool { return p.member(id) == nil })
 }
@@ -193,13 +193,17 @@ func (c *Cluster) administer(ctx context.Context, kind changeKind, node string, 
 	if _, err := request(ctx, change{Kind: kind, Node: id, Addr: node}); err != nil {
 		return err
 	}
-	for {
+	for still := new(standstill); ; {
 		l := c.view.Load().layout
-		if done(c.survey(ctx, l, noBriefing), id) {
+		p := c.survey(ctx, l, noBriefing)
+		if done(p, id) {
 			return nil
 		}
 		if m := l.member(id); m == nil || !m.Draining {
 			return fmt.Errorf("%s was resumed or removed in the meantime", node)
+		}
+		if err := still.check(p, id, time.Now()); err != nil && ctx.Err() == nil {
+			return err
 		}
 		if !syncx.Sleep(ctx, surveyEvery/2) {
 			return fmt.Errorf("%s is still being drained, and that goes on: %w", node, ctx.Err())

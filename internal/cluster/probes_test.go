@@ -102,3 +102,25 @@ func TestOneOfTwoDownNodesIsRemovedAtOnce(t *testing.T) {
 	s.write(0, 10)
 	s.requireAll(0)
 }
+
+func TestARemovalThatWaitsForADownNodeSaysSo(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 4})
+	s.Nodes[3].Kill()
+	err := s.Nodes[0].Remove(s.Context(), s.Nodes[1].Addr)
+	require.ErrorIs(t, err, cluster.ErrStillNeeded)
+	require.ErrorContains(t, err, s.Nodes[3].Addr+" is down")
+	s.Nodes[3].Start()
+	s.Await("the removal to end", func(status cluster.Status) bool { return len(status.Nodes) == 3 })
+}
+
+func TestADrainThatABrokenLinkHoldsUpSaysSo(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 4})
+	mute := s.Nodes[3]
+	s.Sever(mute, s.Nodes[:3]...)
+	s.awaitProblem(mute.Addr + " is unfit")
+	err := s.Nodes[0].Release(s.Context(), s.Nodes[1].Addr)
+	require.ErrorIs(t, err, cluster.ErrStillNeeded)
+	require.ErrorContains(t, err, mute.Addr)
+}
