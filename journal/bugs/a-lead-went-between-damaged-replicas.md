@@ -8,3 +8,4 @@ Reading the other ways in which a lead moves showed a second loop. A declining r
 **Fix.** Each decline picks the next voter.
 
 **Test.** `replica.TestALeadThatTwoReplicasCannotUseReachesTheThird`.
+The first trigger was tried again on three whole nodes, six times. The shard was rebuilt once each time, and only one lead moved.
