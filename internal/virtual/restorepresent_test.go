@@ -121,6 +121,15 @@ func (a *archived) recoverWithoutAHost() int64 {
 	return want
 }
 
+// awaitARefillWithoutAHost allows for the 15 minutes after which a host is given up, and for the refill's next poll.
+func (a *archived) awaitARefillWithoutAHost() {
+	a.within(15*time.Minute+5*time.Second, "the end of the refill", func() bool {
+		time.Sleep(time.Second)
+		s, _ := a.nodes[0].Cluster().Status(a.ctx)
+		return s.Balanced
+	})
+}
+
 func (a *archived) requireLossUntilMended(want int64) {
 	a.awaitBalance()
 	require.True(a.t, slices.Contains(a.nodes[0].Gaps().Names(), "loss"))
@@ -142,7 +151,11 @@ func acceptedLossBeforeTheRaise(a *archived) {
 	a.cfg.Versions = version.Range{Oldest: version.First, Newest: version.PacksInColumns}
 	want := a.recoverWithoutAHost()
 	a.cfg.Versions = version.Program()
-	a.restartWith(func(c *engine.Config) { c.Versions = a.cfg.Versions })
+	for i := range a.configs {
+		a.configs[i].Versions = a.cfg.Versions
+	}
+	a.restartAll()
+	a.awaitARefillWithoutAHost()
 	acceptPartial(a)
 	a.save()
 	a.killAll()
@@ -169,7 +182,7 @@ func salvageOfAnAcceptedLoss(a *archived) {
 func salvageDuringARefill(a *archived) {
 	want := a.recoverWithoutAHost()
 	a.salvageAndRestore()
-	a.awaitBalance()
+	a.awaitARefillWithoutAHost()
 	_, err := a.nodes[0].Reader("hoard").Sum(a.ctx, [][]byte{[]byte("records")})
 	require.ErrorIs(a.t, err, query.ErrLoading)
 	mend(a)
