@@ -229,7 +229,7 @@ func (r *Repo) missedByHost(w World, c Claim, by Party) {
 		r.PollAt = end
 	}
 	if r.awaitsAnnounced(w) {
-		if r.Check, r.CheckAt = true, r.AnnouncedAt.Add(maxLag); r.followed(w) {
+		if r.Check, r.CheckAt = true, r.AnnouncedAt.Add(maxLag); r.exportCovers(w) {
 			r.CheckAt = min(r.CheckAt, max(w.Now+(w.Now-r.AnnouncedAt), w.Now.Add(2*dateMargin))) // The export may settle it sooner.
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/internal/pack"
 )
 
 // Salvage reads what can be read of a damaged copy, leaving out the packs and
@@ -34,8 +35,8 @@ func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 			}
 		}
 		next := overlay(
-			stored(kv.TagPack, func(_, pack []byte) []kv.Row { rows, _ := DecodePack(pack); return rows }),
-			stored(kv.TagRow, func(path, value []byte) []kv.Row { return []kv.Row{{Key: path, Value: value}} }), false)
+			stored(kv.TagPack, func(_, packed []byte) []kv.Row { rows, _ := DecodePack(pack.WithoutSum(packed)); return rows }),
+			stored(kv.TagRow, func(path, value []byte) []kv.Row { return []kv.Row{{Key: path, Value: withoutSum(value)}} }), false)
 		last := ""
 		for r, ok := next(); ok && failure == nil; r, ok = next() {
 			if len(r.Value) > 0 && string(r.Key) > last {

@@ -40,7 +40,7 @@ func (v View) Fold(copyID uint64, from string, minRows, version int) (*Fold, err
 func (f *Fold) prepare(rd *reading, from string, minRows int) error {
 	prefix := rd.view.Shard.Key(kv.TagPack).U64(f.copy).Clip()
 	packs := rd.open(prefix, prefix.End())
-	next := rd.rows(rd.view.Shard.Key(kv.TagRow).U64(f.copy), kv.Span{Lo: []byte(from)})
+	next := rd.records(f.copy, kv.Span{Lo: []byte(from)})
 	r, ok := next()
 	for ok && f.packs.Len() < foldBytes/2 && len(f.rows)+f.Left < foldRows {
 		packed := packs.SeekGE(append(prefix, r.Key...))

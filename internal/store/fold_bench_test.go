@@ -39,7 +39,7 @@ func BenchmarkLayouts(b *testing.B) {
 			for ops := range inOrderOfWriting(entries, 512) {
 				d.Write(func(w *store.Writes) {
 					for _, e := range ops {
-						w.PutOp(id, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record})
+						w.PutOp(id, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record}, version.Newest)
 					}
 				})
 				for from, more := "", layout == "folded" && len(ops) >= 16; more; more = from != "" {

@@ -31,7 +31,7 @@ func TestAFoldOutlivesItsCopy(t *testing.T) {
 		d, reads := storetest.NewDisk(t, 0), 0
 		record := atp.Record{0xa0}
 		d.Write(func(w *store.Writes) {
-			w.PutOp(1, atp.Op{Action: atp.Create, Path: "a.b.c/d", CID: atp.SumCID(atp.CodecCBOR, record), Record: record})
+			w.PutOp(1, atp.Op{Action: atp.Create, Path: "a.b.c/d", CID: atp.SumCID(atp.CodecCBOR, record), Record: record}, version.Newest)
 		})
 		step, err := store.View{d.Shard, watched{d.DB, func() {
 			if reads++; reads == deleteAt+1 {
@@ -51,7 +51,7 @@ func TestAFoldPassesOverPacksWithFewRows(t *testing.T) {
 	put := func(w *store.Writes, path string) {
 		e := d.Entry(path)
 		m[path] = e
-		w.PutOp(storetest.CopyID, atp.Op{Action: atp.Create, Path: path, CID: e.CID, Record: e.Record})
+		w.PutOp(storetest.CopyID, atp.Op{Action: atp.Create, Path: path, CID: e.CID, Record: e.Record}, version.Newest)
 	}
 	for i := range 5000 {
 		path := fmt.Sprintf("app.test.a/%05d", i)

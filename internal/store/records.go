@@ -5,6 +5,8 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/internal/pack"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A copy of a repo is its packs, with a row on top for each path that has
@@ -12,13 +14,17 @@ import (
 
 // PutOp writes a change to one record. An op without a record but with a CID
 // keeps the CID alone.
-func (w *Writes) PutOp(copyID uint64, op atp.Op) {
+func (w *Writes) PutOp(copyID uint64, op atp.Op, clusterVersion int) {
 	var value []byte
-	if op.Action != atp.Delete {
-		e := atp.Entry{CID: op.CID, Record: op.Record}
+	k := w.Shard.Key(kv.TagRow).U64(copyID).Str(op.Path)
+	switch e := (atp.Entry{CID: op.CID, Record: op.Record}); {
+	case op.Action == atp.Delete:
+	case clusterVersion >= version.Sixth:
+		value = summedRow(k[len(k)-len(op.Path):], e)
+	default:
 		value = appendStored(make([]byte, 0, storedLen(e)), e)
 	}
-	w.Set(w.Shard.Key(kv.TagRow).U64(copyID).Str(op.Path), value)
+	w.Set(k, value)
 }
 
 // copyTags start the keys that belong to a copy.
@@ -35,7 +41,11 @@ func (w *Writes) DeleteCopy(v View, copyID uint64) error {
 }
 
 // Record returns the record at path, or the zero Entry.
-func (v View) Record(copyID uint64, path string, pending *Pending) (_ atp.Entry, err error) {
+func (v View) Record(copyID uint64, path string, pending *Pending) (atp.Entry, error) {
+	return v.record(copyID, path, pending, true)
+}
+
+func (v View) record(copyID uint64, path string, pending *Pending, checkSums bool) (_ atp.Entry, err error) {
 	k := v.Shard.Key(kv.TagRow).U64(copyID).Str(path)
 	r, found := pending.Find(k)
 	// Only a fold removes a row, and the store has its value before and after.
@@ -43,9 +53,20 @@ func (v View) Record(copyID uint64, path string, pending *Pending) (_ atp.Entry,
 		r.Value, err = v.copyOf(k)
 		found = r.Value != nil
 	}
-	if !found && err == nil {
-		rd := reading{view: v}
-		r, _ = rd.chunks(v.Shard.Key(kv.TagPack).U64(copyID), kv.Span{Lo: []byte(path), Hi: kv.After(path)}, OnlyPath([]byte(path)))()
+	switch {
+	case err != nil:
+	case found && checkSums:
+		r.Value, err = checkedRow(kv.Row{Key: k[len(k)-len(path):], Value: r.Value})
+	case found:
+		r.Value = withoutSum(r.Value)
+	default:
+		rd, decode := reading{view: v}, OnlyPath([]byte(path))
+		r, _ = rd.chunks(v.Shard.Key(kv.TagPack).U64(copyID), kv.Span{Lo: []byte(path), Hi: kv.After(path)}, func(packed []byte) ([]kv.Row, error) {
+			if !checkSums {
+				packed = pack.WithoutSum(packed)
+			}
+			return decode(packed)
+		})()
 		err = rd.close()
 	}
 	if err != nil || len(r.Value) == 0 {
@@ -55,8 +76,9 @@ func (v View) Record(copyID uint64, path string, pending *Pending) (_ atp.Entry,
 }
 
 // Signed is Record for a reader who knows which CID it should have. The result may still have another.
+// It checks no sum, so that a repair has the sound records of a damaged pack.
 func (v View) Signed(copyID uint64, path string, want atp.CID, pending *Pending) (atp.Entry, error) {
-	e, err := v.Record(copyID, path, pending)
+	e, err := v.record(copyID, path, pending, false)
 	if e.CID != want {
 		e = Unescaped(e)
 	}
@@ -83,7 +105,7 @@ func (v View) recordRows(copyID uint64, lo, hi string, reverse bool) iter.Seq2[k
 		defer rd.close() // Checked below, unless the caller has stopped.
 		next := overlay(
 			rd.chunks(v.Shard.Key(kv.TagPack).U64(copyID), s, DecodePack),
-			rd.rows(v.Shard.Key(kv.TagRow).U64(copyID), s), reverse)
+			rd.records(copyID, s), reverse)
 		for r, ok := next(); ok && rd.err == nil; r, ok = next() {
 			if len(r.Value) > 0 && !yield(r, nil) {
 				return

@@ -78,8 +78,11 @@ func TestACopyStaysWholeWhileFoldsChangeItsPacksVersion(t *testing.T) {
 		d.Apply(d.Edit(m, 3000, map[string]bool{}))
 		require.Equal(t, []int{version.Oldest}, fold("", version.Oldest))
 		d.Apply(d.Edit(m, 3000, map[string]bool{}))
-		require.Equal(t, slices.Compact([]int{version.Oldest, version.PacksInColumns}), fold("app.test.c/", version.Newest))
-		require.Equal(t, []int{version.PacksInColumns}, fold("", version.Newest))
+		require.Equal(t, slices.Compact([]int{version.Oldest, version.PacksInColumns}), fold("app.test.c/", version.PacksInColumns))
+		require.Equal(t, []int{version.PacksInColumns}, fold("", version.PacksInColumns))
+		d.Apply(d.Edit(m, 3000, map[string]bool{}))
+		require.Equal(t, []int{version.PacksInColumns, version.Sixth}, fold("app.test.c/", version.Newest))
+		require.Equal(t, []int{version.Sixth}, fold("", version.Newest))
 	})
 }
 
@@ -91,7 +94,7 @@ func TestAFoldOfManyRowsComesInBoundedSteps(t *testing.T) {
 		for i := range 3 * store.FoldRows {
 			e := d.Entry(fmt.Sprintf("app.test.%s/%d", []string{"a", "zz"}[i%2], i))
 			m[e.Path] = e
-			w.PutOp(storetest.CopyID, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record})
+			w.PutOp(storetest.CopyID, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record}, version.Newest)
 		}
 	})
 	for from, more := "", true; more; more = from != "" {
@@ -116,7 +119,9 @@ func TestCheckFindsEveryKindOfWrongCopy(t *testing.T) {
 	}
 	head, entries := repo.Commit(writes...).Commit, repo.Entries()
 	row := func(op atp.Op) func(*storetest.Disk, *store.Writes, *actor.State) {
-		return func(_ *storetest.Disk, w *store.Writes, _ *actor.State) { w.PutOp(storetest.CopyID, op) }
+		return func(_ *storetest.Disk, w *store.Writes, _ *actor.State) {
+			w.PutOp(storetest.CopyID, op, version.Newest)
+		}
 	}
 	firstPack := func(d *storetest.Disk) kv.Key {
 		prefix := d.Shard.Key(kv.TagPack).U64(storetest.CopyID)

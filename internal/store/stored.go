@@ -107,6 +107,8 @@ func (c *Copies) eachRow(copyID uint64, lo, hi string, fn func(kv.Row) bool) {
 	moved := func(valid bool) {
 		if top.Value, hasTop = c.valueAt(c.rows, valid); hasTop {
 			top.Key = c.rows.Key()[len(prefix):]
+			top.Value, c.rd.err = checkedRow(top)
+			hasTop = c.rd.err == nil
 		}
 	}
 	moved(c.rows.First())

@@ -22,7 +22,7 @@ func (s Shard) VersionIn(batch []byte) int {
 			return needed
 		} else if kind == pebble.InternalKeyKindSet && bytes.HasPrefix(k, packs) {
 			needed = max(needed, pack.Version(value))
-		} else if kind == pebble.InternalKeyKindSet && bytes.HasPrefix(k, s.Key(kv.TagRow)) && bytes.HasPrefix(value, []byte{escapedZero}) {
+		} else if kind == pebble.InternalKeyKindSet && bytes.HasPrefix(k, s.Key(kv.TagRow)) && (hasSum(value) || bytes.HasPrefix(value, []byte{escapedZero})) {
 			needed = max(needed, version.Sixth)
 		} else if kind == pebble.InternalKeyKindSet && s.isSixthLabelRow(k, value) {
 			needed = max(needed, version.Sixth)

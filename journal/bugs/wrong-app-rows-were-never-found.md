@@ -13,5 +13,4 @@ If it stands still, and most have another value, this replica is rebuilt.
 
 **Tests.** `engine.TestAReplicaWithAWrongAppRowIsRebuilt`, `TestReplicasThatAreWrittenToDoNotSeemToDiffer` and `layers.TestMergesChangeNoFingerprint`.
 
-**Still open.** A row that the leader computed wrongly is alike everywhere. A wrong record is still served until the scrub rebuilds its root (`TestARecordThatWasStoredWrongIsNeverServed`).
-A read has nothing else to check it against: no tree node is stored, so a proof costs the whole repo, which is seconds for the largest. A stored CID would add 32 bytes to a record's 80, and miss a record that is absent or stale.
+**Still open.** A row that the leader computed wrongly is alike everywhere. For records, see [wrong-record-under-a-sound-checksum.md](wrong-record-under-a-sound-checksum.md).

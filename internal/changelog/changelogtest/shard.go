@@ -223,7 +223,7 @@ func nextRev(u changelog.Update, state *actor.State) atp.Rev {
 func Store(u changelog.Update, state *actor.State, rev atp.Rev, ops []atp.Op) {
 	if state.Rev = rev; state.Loaded() {
 		for _, op := range ops {
-			u.PutOp(state.Copy, op)
+			u.PutOp(state.Copy, op, version.Newest)
 		}
 		return
 	}

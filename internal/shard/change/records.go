@@ -32,12 +32,13 @@ func (p *Prepared) CheckOps(ops []atp.Op) error {
 // PutOps writes ops as rows on top of a copy. It must follow the last spill.
 func (p *Prepared) PutOps(copyID uint64, ops []atp.Op) (added actor.Counts) {
 	p.rows = ops
+	clusterVersion := p.shard.Log.Version()
 	for _, op := range ops {
 		kept := p.Keeps(op.Path)
 		if !kept {
 			op.Record = nil
 		}
-		p.Writes.PutOp(copyID, op)
+		p.Writes.PutOp(copyID, op, clusterVersion)
 		switch op.Action {
 		case atp.Create:
 			added = added.Plus(1, kept)

@@ -30,6 +30,11 @@ func TestPins(t *testing.T) {
 			}
 			p.Flush(w)
 		})
+		pinRows(fmt.Sprint("rows-", v), func(w *store.Writes) {
+			for _, e := range pinnedRecords() {
+				w.PutOp(2, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record}, v)
+			}
+		})
 	}
 	for _, name := range []string{"bundle", "stage"} {
 		pinRows(name, func(w *store.Writes) {

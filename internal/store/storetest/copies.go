@@ -85,7 +85,7 @@ func (d *Disk) Edit(m Records, n int, touched map[string]bool) *store.Writes {
 			op = atp.Op{Action: atp.Delete, Path: e.Path}
 			delete(m, e.Path)
 		}
-		w.PutOp(CopyID, op)
+		w.PutOp(CopyID, op, []int{version.Oldest, version.Newest}[len(m)%2])
 	}
 	return w
 }

@@ -35,6 +35,9 @@ func (r *readers) of(pack []byte) (Reader, int) {
 
 // Version returns the cluster version that brought a pack's layout.
 func Version(pack []byte) int {
+	if hasSum(pack) {
+		return version.Sixth
+	}
 	_, since := new(readers).of(pack)
 	return since
 }

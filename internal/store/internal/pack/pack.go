@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A pack is records in path order, in columns (columns.go) or in rows (rows.go). Both end with
@@ -47,6 +48,7 @@ func appendPath(dst, before, path []byte) []byte {
 type Writer struct {
 	size      int // of the records in the unfinished pack
 	last, out []byte
+	sums      bool
 	layout    layoutWriter
 	layouts   layoutWriters
 	// An encoder of its own stays in the cache of the core that uses the writer.
@@ -64,8 +66,8 @@ func NewWriter() *Writer {
 }
 
 // Reset drops the unfinished pack, and chooses the layout of a cluster version.
-func (w *Writer) Reset(version int) {
-	w.layout = w.layouts.of(version)
+func (w *Writer) Reset(clusterVersion int) {
+	w.layout, w.sums = w.layouts.of(clusterVersion), clusterVersion >= version.Sixth
 	w.empty()
 }
 
@@ -88,7 +90,12 @@ func (w *Writer) Finish() (last, pack []byte) {
 	if w.size == 0 {
 		return nil, nil
 	}
-	w.out, last = w.compress(w.layout.finish(w.out[:0])), w.last
+	if w.out = w.out[:0]; w.sums {
+		w.out = beginSum(w.out)
+	}
+	if w.out, last = w.compress(w.layout.finish(w.out)), w.last; w.sums {
+		endSum(w.out)
+	}
 	w.empty()
 	return last, w.out
 }
@@ -142,6 +149,10 @@ var idleReaders = sync.Pool{New: func() any { return new(readers) }}
 
 // Read lends fn a reader, whose errors it reports.
 func Read(pack []byte, fn func(r Reader, size int)) error {
+	if err := checkSum(pack); err != nil {
+		return err
+	}
+	pack = WithoutSum(pack)
 	readers := idleReaders.Get().(*readers)
 	defer idleReaders.Put(readers)
 	r, _ := readers.of(pack)
