@@ -135,6 +135,22 @@ func (r *Repo) NoRelayObjects() { r.Takedowns = "" }
 // HeldBy reports whether that takedown stands until the relay lifts it.
 func (s *State) HeldBy(relay string) bool { return s.Takedowns.of(relay).stands() }
 
+// HasVoidTakedown reports whether one stands whose source no longer has a say, and no check is about to end it.
+func (s *State) HasVoidTakedown(hasSay func(source string) bool) bool {
+	if s.Removed() || s.Check && s.CheckAt == 0 {
+		return false
+	}
+	for entry := range strings.FieldsSeq(string(s.Takedowns)) {
+		if source := entry[1:]; takedown(entry[0]).stands() && source != "" && !hasSay(source) {
+			return true
+		}
+	}
+	return false
+}
+
+// DoubtTakedowns has the host asked at once, and with it each relay that has a say.
+func (r *Repo) DoubtTakedowns() { r.askHost() }
+
 // ClearedBy reports whether a relay need not be asked before the account is loaded.
 func (s *State) ClearedBy(relay string) bool {
 	return s.Rev == 0 && s.Takedowns == "" && s.ListedBy == relay

@@ -169,7 +169,7 @@ type World struct {
 	Signal        string // the collection whose repos are chosen; likewise
 	LastApp       uint32
 
-	ExportedUntil Time // the directory's date for the newest entry that the shard has taken
+	ExportedUntil Time // the directory's date for the newest entry that the shard has taken, or that a poll has passed
 	// DirectoryPartial says that the log's older entries are still to come, newest first.
 	DirectoryPartial bool
 	LookupQueued     bool // the repo's lookup is waiting for its turn

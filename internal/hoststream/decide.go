@@ -55,6 +55,7 @@ type host struct {
 	misses   int // since any stream last brought a commit
 	thinning
 	late     lateness
+	isSeldom bool      // its last report came long after the one before
 	endedAt  time.Time // when its stream last did
 	wasQuiet bool      // and whether it had shown nothing
 }
@@ -85,6 +86,7 @@ func (d *decider) hear(r Report, now time.Time) {
 	var dated []atp.Rev
 	for name, c := range r.Relayed {
 		h := d.host(name)
+		h.isSeldom = now.Sub(h.heardAt) >= seldom
 		h.add(c, now)
 		h.misses, h.relayed = 0, h.relayed+c.Commits
 		if d.all.add(c, now); !atp.IsCounter(c.Newest) {
@@ -118,8 +120,9 @@ func (d *decider) noteAges(relayed map[string]Count, typical atp.Rev, now time.T
 		d.lateAt = now
 	}
 	for name, c := range relayed {
-		if !atp.IsCounter(c.Newest) {
-			d.host(name).late.note(date.Sub(c.Newest.Time()), date.Sub(typical.Time()) < closeBehind, now)
+		if h := d.host(name); !atp.IsCounter(c.Newest) {
+			alone := h.isSeldom && len(relayed) == 1 // A mirror that was behind would have had more.
+			h.late.note(date.Sub(c.Newest.Time()), alone || date.Sub(typical.Time()) < closeBehind, now)
 		}
 	}
 }
@@ -272,7 +275,7 @@ func (d *decider) tend(st *stream, now time.Time) {
 	if !ahead {
 		st.evenAt = now
 	} else if now.Sub(st.evenAt) >= leastLead {
-		st.hasLed = true
+		st.hasLed, st.ledAt = true, now
 	}
 	// Relays that are working off a backlog have yet to show what they do with the host's next commit.
 	relaysFail := outage || now.Sub(d.lateAt) < endAfter && !state.listening
@@ -281,7 +284,9 @@ func (d *decider) tend(st *stream, now time.Time) {
 	}
 	unread := (h.misses >= manyMisses || h.misses > 0 && state.failure != "") && now.Sub(h.missedAt) < droppedFor
 	comparing, thin := st.comparison.step(state.commits, h.relayed, now)
-	if relaysFail || unread || comparing || state.replaying || ahead && now.Sub(state.newsAt) < forgetAfter || !carried && now.Sub(st.began) < quietAfter {
+	// Only the host's next commit can show whether the relays are late with it, or still are.
+	mayBeLate := h.late.isLate() && (!carried || h.heardAt.Sub(st.ledAt) < closeBehind) && now.Sub(h.heardAt) < forgetAfter
+	if relaysFail || unread || comparing || mayBeLate || state.replaying || ahead && now.Sub(state.newsAt) < forgetAfter || !carried && now.Sub(st.began) < quietAfter {
 		st.neededAt = now
 	}
 

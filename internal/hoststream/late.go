@@ -8,6 +8,9 @@ import "time"
 // A host is late once lateReports in a row, over lateFor, have had its commits lateBy older than usual.
 const lateReports, lateFor, lateBy = 8, 2 * time.Second, 3 * time.Second
 
+// A host that seldom commits cannot wait for so many. It is late after two reports that are seldom apart.
+const seldom = 30 * time.Second
+
 // lateness is how old a host's commits are when the relays bring them.
 type lateness struct {
 	usual, latest time.Duration
@@ -28,7 +31,10 @@ func (l *lateness) note(age time.Duration, othersAreTimely bool, now time.Time) 
 	}
 }
 
-func (l *lateness) isLate() bool { return l.reports >= lateReports && l.last.Sub(l.first) >= lateFor }
+func (l *lateness) isLate() bool {
+	lasted := l.last.Sub(l.first)
+	return l.reports >= lateReports && lasted >= lateFor || l.reports >= 2 && lasted >= seldom
+}
 
 // compared takes the end of the host's own stream.
 func (l *lateness) compared(wasAhead bool) {

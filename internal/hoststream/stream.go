@@ -52,6 +52,7 @@ type stream struct {
 	// These belong to the decider: when the stream was last called for, and when the relays last had all that it has.
 	neededAt, evenAt time.Time
 	hasLed           bool        // them, for leastLead
+	ledAt            time.Time   // when it last did
 	comparison       *comparison // nil unless it was opened for one
 
 	// These belong to run.

@@ -50,6 +50,7 @@ func (l *Leader) Vouch(p Poll) {
 		return
 	}
 	d.mayBeStalled.Store(p.MayBeStalled)
+	d.until.set(max(d.until.get(), min(p.Newest, p.Asked.At-w.Ahead)))
 	until := min(p.Asked.At, p.Newest+w.Ahead).Add(-clockMargin)
 	note := l.log.Locked // An older value in the store only costs a successor a wait, so an idle shard seldom writes it.
 	if w.VouchedUntil < w.GapAt && w.GapAt <= until || !w.PolledAt.Std().Truncate(storeEvery).Equal(p.Asked.At.Std().Truncate(storeEvery)) {

@@ -180,6 +180,7 @@ func (l *Leader) start() error {
 	l.spawn(l.indexTroubled)
 	l.spawn(l.tendDamaged)
 	l.spawn(l.hideBanned)
+	l.spawn(l.endVoidTakedowns)
 	l.spawn(l.watchSeed)
 	l.spawn(l.announceHosts)
 	l.spawn(l.tendHiddenHosts)

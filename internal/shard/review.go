@@ -65,6 +65,7 @@ func (l *Leader) loadReviews() error {
 	if stale && !empty {
 		l.suspectLoss()
 	}
+	keepDropped(stored.ByRelay, state.ByRelay)
 	l.reviews.state, l.reviews.active = state, map[string]*repoSet{}
 	l.saveReviews()
 	return nil

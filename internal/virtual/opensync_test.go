@@ -7,9 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/testenv"
-	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
 func TestOpenBugsOfSync(t *testing.T) { playStories(t, "TestOpenSyncChild", openSyncStories()) }
@@ -22,35 +20,27 @@ func (m *mirror) expectWrong(p *person) {
 }
 
 func openSyncStories() []story {
-	return []story{{"a host that is given as a relay takes down the copy of an account that has left it", func(m *mirror) {
-		p := m.people[0]
-		m.follow(m.hosts...)
-		m.cfg.RelayIsHost = nil
-		m.load()
-		m.with(func() {
-			m.move(p, "deactivated")
-			m.hold(m.hosts[0], p, "takendown")
-		})
+	return []story{{"a host that is given as a relay, and does not describe itself, takes down the copy of an account that has left it", func(m *mirror) {
+		m.hosts[0].fails["describeServer"] = http.StatusNotImplemented
+		m.leaveAPlainSource()
 		time.Sleep(10 * time.Minute)
-		m.expectWrong(p)
+		m.expectWrong(m.people[0])
 		m.follow(m.hosts...)
 		m.start()
-	}}, {"the relay is late with a host that seldom commits", func(m *mirror) {
+	}}, {"the relay is late with the first commit of a host that seldom makes one", func(m *mirror) {
+		m.loadSeldomHost()
+		m.commitSeldom(20 * time.Second)
+		m.expectWrong(m.people[0])
+	}}, {"an idle account's suspension ends in a gap of a relay that only streams", func(m *mirror) {
 		p := m.people[0]
-		p.host.fails["listRepos"] = http.StatusNotImplemented // A listing could find a commit by chance.
+		m.relays[0].fails = map[string]int{"getRepoStatus": http.StatusNotImplemented, "listRepos": http.StatusNotImplemented}
 		m.load()
-		for i := range 5 {
-			time.Sleep(2 * time.Minute)
-			m.with(func() {
-				p.SetRev(atp.RevAt(time.Now(), 0))
-				frame := p.Commit(verifytest.Put("app.test.note/a", map[string]any{"n": i})).Frame
-				m.send(frame, p.host)
-				p.host.fails["getRepo"] = http.StatusBadGateway // So could a question.
-				time.AfterFunc(20*time.Second, func() { m.with(func() { m.send(frame, m.relays[0]) }) })
-			})
-		}
-		time.Sleep(5 * time.Second)
+		m.with(func() { m.setStatus(p, "suspended") })
+		m.converge()
+		m.inGap(func() { m.setStatus(p, "") })
+		time.Sleep(10 * time.Minute)
 		m.expectWrong(p)
+		m.with(func() { m.setStatus(p, "") })
 	}}, {"the directory is down for long", func(m *mirror) {
 		m.load()
 		m.with(func() { m.directory.fails[""] = http.StatusServiceUnavailable })

@@ -344,6 +344,8 @@ func (v *village) asHost(s *server, method string, r *http.Request) (int, any) {
 	p := v.find(r.FormValue("did"))
 	if method == "listRepos" {
 		return v.list(statusOf)
+	} else if method == "describeServer" {
+		return http.StatusOK, map[string]any{"did": "did:web:host.test", "availableUserDomains": []any{}}
 	} else if p == nil {
 		return http.StatusNotImplemented, nil
 	}

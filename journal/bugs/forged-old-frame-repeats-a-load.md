@@ -13,4 +13,7 @@ That is just how the forgery looks. To ignore it would lose a true commit for Je
 | Check that the load has the records that the frame names | Those are public too. |
 | Wait for the `#identity` event of the change of key | It is not signed, and can be lost. |
 
+**Tried in code:** a frame counts only with a sound signature and proof. That stops the test's forgery, but `TestOvertakenCommitsMakeALoadNewsTwiceAtMost` then loses true commits whose key is not held.
+And it gains nothing: a verbatim copy of any true old frame passes both checks, and repeats the records just the same. It was not kept.
+
 **Test.** `actor.TestAForgedOldFrameMakesNoLoadNews` wraps a true commit, and is expected to fail. `TestOvertakenCommitsMakeALoadNewsTwiceAtMost` holds the bound.

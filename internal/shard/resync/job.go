@@ -51,6 +51,8 @@ type Relays interface {
 	Relays() []string
 	Relay(name string) hosts.RelayState
 	KnownHost(source string) bool
+	CallsItselfHost(source string) bool
+	NamedAsHost(source string)
 	BansKnown() <-chan struct{}
 	AwaitReading(ctx context.Context, relay string)
 	AskRelay(ctx context.Context, relay, did string, class actor.Class) (hosts.RepoStatus, error)

@@ -147,7 +147,14 @@ func Heard(err error) bool {
 
 // HasSay reports whether a source's word on an account counts. One that is only a host speaks for its own.
 func (s *Shard) HasSay(source string, state *actor.State) bool {
-	return source == state.Host || !s.Hosts.KnownHost(source)
+	if s.Hosts.KnownHost(source) {
+		return source == state.Host
+	}
+	left := state.HasLeft(source)
+	if left || source == state.Host {
+		s.Hosts.NamedAsHost(source)
+	}
+	return !left || !s.Hosts.CallsItselfHost(source)
 }
 
 // AskRelay returns a source's word on an account, if it has a say.

@@ -1,0 +1,14 @@
+# A host that was given as a relay hid the accounts that had left it (K211)
+
+**Found by** the list of known bugs, from an independent, model-run test of sync.
+
+**How it showed.** Without `--relay-is-host`, a source's takedown of the copy that an account had left there hid the account for good.
+
+**Cause.** The [earlier detector](a-relay-passed-for-a-host.md) judged a source by what it lacked and by its accounts, which anybody can arrange. It was removed, and nothing took its place.
+
+**Fix.** A source that some DID names, or has named, is asked `describeServer`. If it answers as a host and lists no other hosts, it has no say over the accounts that have left it.
+That is the source's own word, so no account can escape a relay by it. Each node asks for itself, at most hourly, and nothing is stored. Until the answer the source counts as a relay, and [its takedowns then end](dropped-relays-takedowns-linger.md).
+
+**Tests.** The first five stories of `virtual.TestNoWaitOutlastsItsReason`.
+
+**Still open.** A host without that method looks just like a relay that an account has once named, and needs the flag (`TestOpenBugsOfSync`).
