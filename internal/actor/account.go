@@ -17,10 +17,17 @@ const (
 	disputeEvery = 2 * time.Minute
 )
 
+// Activated takes the date of an event, a relay's or the host's own, that calls the account active.
+func (r *Repo) Activated(w World, date Time) {
+	if r.Rev != 0 && !r.Removed() && date <= w.Wall().Add(maxLag) {
+		r.ActivatedOn = max(r.ActivatedOn, date)
+	}
+}
+
 // Account takes an #account event.
 func (r *Repo) Account(w World, c Claim) {
-	if c.Active && r.Rev != 0 && !r.Removed() && c.Date <= w.Wall().Add(maxLag) {
-		r.ActivatedOn = max(r.ActivatedOn, c.Date)
+	if c.Active {
+		r.Activated(w, c.Date)
 	}
 	switch {
 	case r.Removed():

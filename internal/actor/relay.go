@@ -135,6 +135,9 @@ func (r *Repo) NoRelayObjects() { r.Takedowns = "" }
 // HeldBy reports whether that takedown stands until the relay lifts it.
 func (s *State) HeldBy(relay string) bool { return s.Takedowns.of(relay).stands() }
 
+// HasWordOf reports whether a relay has told of a takedown that its answer has yet to end.
+func (s *State) HasWordOf(relay string) bool { return s.Takedowns.of(relay) != 0 }
+
 // HasVoidTakedown reports whether one stands whose source no longer has a say, and no check is about to end it.
 func (s *State) HasVoidTakedown(hasSay func(source string) bool) bool {
 	if s.Removed() || s.Check && s.CheckAt == 0 {

@@ -53,6 +53,9 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 	}
 	isStatus, known := ev.Kind == verify.KindAccount, r.Known
 	row := actor.Claim{Active: ev.Active || !isStatus, Status: ev.Status, Rev: ev.Rev}
+	if isStatus && ev.Active && r.Host == f.Host {
+		r.Activated(w, actor.Time(ev.Date))
+	}
 	switch {
 	case r.Host != f.Host, !known:
 		r.Listed(w, f.Host, row)

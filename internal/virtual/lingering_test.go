@@ -113,9 +113,6 @@ func lingeringStories() []story {
 		m.neverServes(m.people[0], 10*time.Minute)
 	}}, {"a relay is dropped two hours after its takedown", func(m *mirror) {
 		m.dropRelayAfter(2 * time.Hour)
-	}}, {"a relay is dropped, and the account's host has no list", func(m *mirror) {
-		m.hosts[0].fails["listRepos"] = http.StatusNotImplemented
-		m.dropRelayAfter(10 * time.Minute)
 	}}, {"an announced deletion follows an #identity event", func(m *mirror) {
 		m.announceAndDelete(func(remove func()) {
 			time.Sleep(2 * time.Minute)

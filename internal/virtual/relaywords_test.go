@@ -177,5 +177,35 @@ func relayWordStories() []story {
 		m.with(func() { clear(small.asked) })
 		time.Sleep(10 * time.Minute)
 		m.with(func() { require.LessOrEqual(m.t, small.asked["getRepoStatus"], 10*600) })
+	}}, {"a slow relay passes on the host's activation of an account that it has taken down", func(m *mirror) {
+		p, relay := m.people[0], m.relays[0]
+		m.load()
+		m.with(func() { m.hold(relay, p, "takendown") })
+		m.converge()
+		m.with(func() {
+			relay.slowStatus = 5 * time.Second
+			m.send(func(seq atp.Seq) []byte { return p.AccountFrame(seq, "") }, relay)
+		})
+		m.neverServes(p, time.Minute)
+	}}, {"a relay comes back with a deactivation whose end came on the host's stream, while the host is down", func(m *mirror) {
+		p, relay := m.people[0], m.relays[0]
+		m.load()
+		m.with(func() {
+			relay.fails[""], relay.hangsUp = http.StatusBadGateway, true
+			m.chatter()
+		})
+		time.Sleep(30 * time.Second)
+		for _, status := range []string{"deactivated", ""} {
+			m.with(func() {
+				p.SetRev(atp.RevAt(time.Now(), 0))
+				m.commit(p) // It dates the event.
+				m.setStatus(p, status)
+			})
+			m.isRightAfter(5 * time.Second)
+		}
+		m.with(func() { p.host.fails[""], relay.fails[""], relay.hangsUp = http.StatusBadGateway, 0, false })
+		for range 90 {
+			m.isRightAfter(time.Second)
+		}
 	}}}
 }

@@ -22,7 +22,7 @@ func (j *Job) relayTakedown(state *actor.State) (standing actor.Claim, failure e
 		}
 		doubted := state.DoubtsLifting(j.shard.World(), relay)
 		ask := j.askRelay
-		if state.Loaded() && !state.HeldBy(relay) {
+		if state.Loaded() && !state.HasWordOf(relay) {
 			ask = j.askBystander
 		}
 		switch claim, err := ask(relay, state, actor.Repair); {
@@ -119,7 +119,7 @@ func (j *Job) askRelay(relay string, state *actor.State, class actor.Class) (act
 	return j.askRelayUntil(j.ctx, relay, state, class)
 }
 
-// askBystander does not wait for a slow relay that has no takedown standing. It is asked again later.
+// askBystander does not wait for a slow relay that has told of no takedown. It is asked again later.
 func (j *Job) askBystander(relay string, state *actor.State, class actor.Class) (actor.Claim, error) {
 	const patience = 2 * time.Second
 	ctx, cancel := context.WithTimeout(j.ctx, patience)
