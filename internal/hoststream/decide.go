@@ -285,7 +285,8 @@ func (d *decider) tend(st *stream, now time.Time) {
 	unread := (h.misses >= manyMisses || h.misses > 0 && state.failure != "") && now.Sub(h.missedAt) < droppedFor
 	comparing, thin := st.comparison.step(state.commits, h.relayed, now)
 	// Only the host's next commit can show whether the relays are late with it, or still are.
-	mayBeLate := h.late.isLate() && (!carried || h.heardAt.Sub(st.ledAt) < closeBehind) && now.Sub(h.heardAt) < forgetAfter
+	raced := carried && (!h.isSeldom || h.heardAt.Sub(st.began) > min(h.late.latest, retryAfter))
+	mayBeLate := h.late.isLate() && (!raced || h.heardAt.Sub(st.ledAt) < closeBehind) && now.Sub(h.heardAt) < forgetAfter
 	if relaysFail || unread || comparing || mayBeLate || state.replaying || ahead && now.Sub(state.newsAt) < forgetAfter || !carried && now.Sub(st.began) < quietAfter {
 		st.neededAt = now
 	}

@@ -38,7 +38,9 @@ func (l *lateness) isLate() bool {
 
 // compared takes the end of the host's own stream.
 func (l *lateness) compared(wasAhead bool) {
-	if !wasAhead && l.isLate() {
+	if !l.isLate() {
+		return // It was opened for something else.
+	} else if !wasAhead {
 		l.usual = l.latest
 	}
 	l.reports = 0

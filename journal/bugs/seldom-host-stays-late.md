@@ -6,6 +6,8 @@
 
 **Fix.** Two late commits will do if they are 30 s apart. The stream stays open until the relays bring the host's next commit, and from then on while it is ahead of them with each.
 
+**Its test found,** by failing now and then, that a stream which a poll had opened for one missing commit wiped the count at its end. Only the comparison does so now.
+
 **Cost.** A quiet host whose clock is slow holds one socket until its next commit, for a day at most.
 
 **Test.** The last story of `virtual.TestNoWaitOutlastsItsReason`.
