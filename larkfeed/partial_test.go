@@ -66,6 +66,7 @@ func TestAnswersSayThatAnAddedCollectionIsNotFetchedYet(t *testing.T) {
 
 	require.NoError(t, m.Net.End("down"))
 	mirrortest.Eventually(t, func(c *assert.CollectT) { check(c) })
+	mirrortest.Eventually(t, func(c *assert.CollectT) { require.NotEmpty(c, mirrortest.JSON[frontPage](m, "/larkfeed/top").Top) })
 }
 
 func requireFetchedPostsOnTheFrontPage(ctx context.Context, t require.TestingT, m *mirrortest.Mirror) {

@@ -175,6 +175,7 @@ type spoken struct {
 	hostObjects                 bool    // in its last answer
 	announced, unlisted, noHost bool    // each has at some time borne a deletion out
 	neverHosted                 bool    // its present host has not answered that it has it
+	abandoned                   bool    // it has had no host for two weeks, and got none before a purge
 	deniedAt                    Time    // first, by the host
 }
 
@@ -204,6 +205,7 @@ func moveTo(host string) func(*accountWorld) {
 		if s.Host != host {
 			s.Exported(s.w, Entry{Identity: Identity{Key: "a", Host: host}, Seq: s.DirectorySeq + 1, Made: s.OperatedAt + 1})
 			s.noted.neverHosted = s.Loaded()
+			s.noted.abandoned = s.noted.abandoned && !s.Loaded()
 			s.noted.noHost = s.noted.noHost || host == ""
 		}
 	}
@@ -245,7 +247,7 @@ func accountMoves() []move[spoken] {
 		{"two weeks and a lookup", func(s *accountWorld) {
 			s.pass(arrivalLasts)
 			s.lookUpHeld()
-			s.noted.announced = s.noted.announced || s.Host == "" // That is as good as a relay's word.
+			s.noted.abandoned = s.noted.abandoned || s.Host == ""
 		}},
 		{"a dated activation", func(s *accountWorld) {
 			s.Account(s.w, Claim{Active: true, Relay: relayA, Date: s.w.Now})
@@ -284,9 +286,9 @@ func accountFlaw(s accountWorld) string {
 	switch {
 	case s.Served() && (n.hidden || n.hostObjects || n.takedowns != [2]bool{}):
 		return "it is shown over an objection"
-	case !s.Loaded() && (!n.announced || !n.noHost) && (!denied || !n.announced && !n.unlisted && s.w.Now < n.deniedAt.Add(24*time.Hour)):
+	case !s.Loaded() && !n.abandoned && (!n.announced || !n.noHost) && (!denied || !n.announced && !n.unlisted && s.w.Now < n.deniedAt.Add(24*time.Hour)):
 		return "one party's word has purged it"
-	case !s.Loaded() && n.neverHosted && !n.announced && s.w.Now < n.deniedAt.Add(14*24*time.Hour):
+	case !s.Loaded() && n.neverHosted && !n.announced && !n.abandoned && s.w.Now < n.deniedAt.Add(14*24*time.Hour):
 		return "a host that never had it has purged it"
 	case !settlesAs(s, "").Served():
 		return "a living account is not shown within ten minutes"

@@ -24,6 +24,7 @@ func TestAnyHistoryIsSafeAndConverges(t *testing.T) {
 			g.export, g.document = nil, nil
 			g.sweep(10)
 			g.inStep()
+			require.False(t, g.Status == Deleted && g.truth.status != Deleted, "a %s account is called deleted: %+v", g.truth.status, g.State)
 			fetches, lookups := g.fetches, g.lookups
 			g.sweep(600)
 			g.inStep()

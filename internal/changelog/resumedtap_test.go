@@ -1,6 +1,7 @@
 package changelog_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,21 +36,37 @@ func resumedTap(t *testing.T, at, loads int) (*mirror, string) {
 	return m, did
 }
 
+// readSlots reads to the end, and returns the slot from which each item's ids are made.
+func (k *keeper) readSlots() (slots []uint64) {
+	for more := true; more; more = k.read() {
+		page, err := k.shard.Read(k.req)
+		require.NoError(k.t, err)
+		for _, item := range page.Items {
+			slots = append(slots, item.Slot+item.Shift)
+		}
+	}
+	return slots
+}
+
 func TestAnAccountsReturnMovesNoIDOfAResumedTap(t *testing.T) {
 	for _, at := range []int{version.PacksInColumns, version.Sixth} {
 		m, did := resumedTap(t, at, 0)
 		first := newTap(t, m.Shard)
-		first.readToEnd()
+		used := first.readSlots()
 		require.Contains(t, first.log, "status "+did)
 		m.raiseTo(version.Sixth)
 		m.setUnloaded(did, "")
 		m.Change(app.Snapshot, did, numbered(0, 2, 1))
 		again := newTap(t, m.Shard)
 		if at < version.Sixth {
-			require.Greater(t, again.req.From.Slot+again.req.Consumer.SlotShift, first.req.From.Slot+first.req.Consumer.SlotShift, "all ids are new")
+			require.Greater(t, again.req.From.Slot+again.req.Consumer.SlotShift, first.req.From.Slot+first.req.Consumer.SlotShift)
+			require.Greater(t, slices.Min(again.readSlots()), slices.Max(used), "all ids are new")
+			require.Subset(t, again.log, first.log)
+			again.requireExact(did, bob)
 			continue
 		}
-		again.readToEnd()
+		require.Equal(t, used, again.readSlots()[:len(used)])
+		again.requireExact(did, bob)
 		require.Equal(t, first.req.Consumer.SlotShift, again.req.Consumer.SlotShift)
 		require.Equal(t, first.log, again.log[:len(first.log)])
 	}

@@ -25,7 +25,7 @@ func hoarder(_ context.Context, c *app.Change, b *app.Batch) error {
 	b.Put([]byte("last "+c.Kind.String()), []byte("hoard "+c.DID))
 	for op := range c.Ops {
 		text := fmt.Appendf(nil, "hoard %s %s", c.DID, op.Path)
-		b.Append(text)
+		b.Append(append([]byte("logged "), text...))
 		b.Append(make([]byte, 500)) // so that a large repo's items become a run
 		if op.Record != nil {
 			b.Put([]byte(op.Path), text)
@@ -83,9 +83,14 @@ func TestAPurgedPersonIsNeitherServedNorKept(t *testing.T) {
 		require.Empty(t, w.awaitRepo(did, func(info query.RepoInfo) bool { return !info.Loaded }).Handle)
 		require.Zero(t, recent(did))
 	}
+	w.start() // A new leader erases at once.
+	for _, text := range []string{"hoard " + untracked, "logged hoard " + deleted, handles[untracked], handles[deleted]} {
+		w.eventually(func() error { return unless(!w.stored(text), "%q is still stored", text) })
+	}
+	require.True(t, w.stored("logged hoard "+kept))
 	require.NoError(t, w.node.Close())
 	machine.set(8 * 24 * time.Hour) // The deleted account's keys are sealed for seven days.
-	w.start()                       // A new leader erases at once.
+	w.start()
 	for did, handle := range handles {
 		w.eventually(func() error { return unless(!w.stored("hoard "+did) && !w.stored(handle), "%s is still stored", did) })
 		require.Zero(t, recent(did))

@@ -358,6 +358,13 @@ func TestHistoryAloneEndsWithTheCursorThatGoesOn(t *testing.T) {
 
 func TestAConsumerThatStopsReadingHoldsLittleAndIsCharged(t *testing.T) {
 	t.Parallel()
+	t.Run("after a chunk", func(t *testing.T) {
+		stopReading(t, laneBytes, func(sub *Subscription) { _, _, _ = Read(sub, passOn).Next(nil) })
+	})
+	t.Run("before any", func(t *testing.T) { stopReading(t, laneBytes+awayBytes, func(sub *Subscription) { readAhead(sub) }) })
+}
+
+func stopReading(t *testing.T, idleBytes int64, begin func(*Subscription)) {
 	r, node := rand.New(rand.NewPCG(1, 2)), newMemNode(t, 64)
 	// Every shard has a page to send, since an empty page holds its turn too, and no memory.
 	for i, written := 0, map[int]bool{}; len(written) < node.Shards(); i++ {
@@ -370,7 +377,7 @@ func TestAConsumerThatStopsReadingHoldsLittleAndIsCharged(t *testing.T) {
 		sub, err := NewService(node).Open(memory.WithClaim(t.Context(), pool.Open()), Options{Spec: Spec{Detail: changelog.Full}})
 		require.NoError(t, err)
 		t.Cleanup(sub.Close)
-		readAhead(sub)
+		begin(sub)
 		return sub
 	}
 	roomy, tight := memory.NewPool(1<<30), memory.NewPool(65*laneBytes)
@@ -378,7 +385,7 @@ func TestAConsumerThatStopsReadingHoldsLittleAndIsCharged(t *testing.T) {
 	refused := stall(tight) // It has room for no page.
 	<-refused.Context().Done()
 	require.Positive(t, tight.Stats().Refused)
-	require.Eventually(t, func() bool { return roomy.Stats().Held > 64*(laneBytes+awayBytes) }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return roomy.Stats().Held > 64*idleBytes }, time.Minute, time.Millisecond)
 	require.Less(t, roomy.Stats().Held, int64(3*turns*memoryPerByte*pageBytes))
 }
 

@@ -27,6 +27,15 @@ type stalled struct {
 
 // stall calls before while nothing has been read yet. Without a name the reader is Jetstream's.
 func stall(t *testing.T, name string, before func(*stalled)) *stalled {
+	s, sub := subscribeToTwo(t, name)
+	before(s)
+	s.awaitTail()
+	s.reader = readAhead(sub)
+	s.await(func() bool { return len(s.tail.held) == 1 })
+	return s
+}
+
+func subscribeToTwo(t *testing.T, name string) (*stalled, *Subscription) {
 	s := &stalled{t: t, node: newMemNode(t, 1), gone: didOf(0), kept: didOf(1)}
 	s.service = NewService(s.node)
 	dids := s.node.load(2, 1)
@@ -36,11 +45,7 @@ func stall(t *testing.T, name string, before func(*stalled)) *stalled {
 	t.Cleanup(sub.Close)
 	s.tail = &sub.shared.tails[0]
 	s.node.commitAll(dids)
-	before(s)
-	s.awaitTail()
-	s.reader = readAhead(sub)
-	s.await(func() bool { return len(s.tail.held) == 1 })
-	return s
+	return s, sub
 }
 
 func (s *stalled) await(locked func() bool) {
@@ -104,6 +109,16 @@ func (s *stalled) records() map[string]int {
 func TestAPageThatWasReadAheadLosesAnAccountThatIsHidden(t *testing.T) {
 	t.Parallel()
 	s := stall(t, "", func(*stalled) {})
+	s.setStatus(actor.Blocked)
+	s.awaitTail()
+	require.Equal(t, map[string]int{s.kept: 1}, s.records())
+}
+
+func TestAReaderThatHasYetToAskLosesAnAccountThatIsHidden(t *testing.T) {
+	t.Parallel()
+	s, sub := subscribeToTwo(t, "")
+	s.awaitTail()
+	s.reader = Read(sub, passOn)
 	s.setStatus(actor.Blocked)
 	s.awaitTail()
 	require.Equal(t, map[string]int{s.kept: 1}, s.records())

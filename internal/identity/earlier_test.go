@@ -155,12 +155,18 @@ func TestALongLogGivesOnlyCurrentEntriesFromItsFirstPagesOn(t *testing.T) {
 
 func TestReadingBackwardsCostsFewMoreRequests(t *testing.T) {
 	t.Parallel()
+	readBackwards(t, 1, 250)
+	readBackwards(t, rate.Inf, 275.0/maxBlocks)
+}
+
+// readBackwards reads 500 pages, and wants the second half of them foretold to take so many seconds.
+func readBackwards(t *testing.T, limit rate.Limit, halfTakes float64) {
 	gaps := testenv.Rand(t)
 	for name, step := range map[string]func() int64{"dense": dense, "with gaps": func() int64 { return 1 + gaps.Int64N(2) }} {
 		synctest.Test(t, func(t *testing.T) {
 			d, m := newLongDirectory(200), &mirror{held: map[string]Entry{}}
 			d.add(100_000, rand.New(rand.NewPCG(1, 1)), step)
-			d.limit.SetLimit(1)
+			d.limit.SetLimit(limit)
 			r := NewResolver(directory, d.get)
 			r.poll = time.Minute // The polls of the end take a tenth of this allowance, and 6% of the real one.
 			var half Progress
@@ -174,7 +180,7 @@ func TestReadingBackwardsCostsFewMoreRequests(t *testing.T) {
 				return nil
 			}))
 			require.Less(t, d.requests, 550, name)
-			require.InEpsilon(t, 250, half.FinishSeconds, 0.1, name)
+			require.InEpsilon(t, halfTakes, half.FinishSeconds, 0.1, name)
 			require.Nil(t, r.Progress())
 		})
 	}

@@ -39,6 +39,7 @@ func playOrders(t *testing.T, withSettings bool) {
 		m := &lossless{archived: a, withSettings: withSettings}
 		for range 4 {
 			m.giveSome(d)
+			a.awaitRefill() // A backup is refused until then.
 			a.save()
 			disks, uploads, saved := a.copyDisks(), a.copyUploads(), m.collections
 			m.giveSome(d)
@@ -62,12 +63,12 @@ func playOrders(t *testing.T, withSettings bool) {
 				time.Sleep(10 * time.Second)
 				_, err := a.nodes[0].Recover(a.ctx, engine.Recovery{Lost: []string{name}, NoBackup: d.IntN(3) == 0, Confirmed: true})
 				require.NoError(a.t, err)
-				m.check()
-				a.awaitRefill()
 			}
 			m.check()
 			a.awaitBalance()
 		}
+		a.awaitRefill()
+		m.check()
 	})
 }
 

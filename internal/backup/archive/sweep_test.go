@@ -13,11 +13,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/bucket"
 	"github.com/larkfeed/atmirror/internal/bucket/membucket"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // omitting leaves the keys that contain a text out of its listings.
@@ -51,11 +53,12 @@ func (b misreading) Get(ctx context.Context, key string, offset int64) (io.ReadC
 }
 
 // fiveBackups are an hour apart. The third and the fourth build on the second, and each has left a failed try behind.
-func fiveBackups(t *testing.T) (a *Archive, all []*Manifest) {
+// Unless they are linked, their manifests are as version 5 wrote them.
+func fiveBackups(t *testing.T, linked bool) (a *Archive, all []*Manifest) {
 	a = &Archive{Bucket: new(membucket.Bucket)}
 	for i := range 5 {
 		m := &Manifest{Begun: Begun{ID: IDAt(time.Now()), Began: time.Now()}}
-		if i > 0 {
+		if linked && i > 0 {
 			m.Previous = all[i-1].ID
 		}
 		for range 2 {
@@ -87,27 +90,34 @@ func TestNoBadReplyMakesASweepHarmABackup(t *testing.T) {
 		"a manifest is not found": func(b bucket.Bucket, id ID) bucket.Bucket { return misreading{b, id.key(), fs.ErrNotExist} },
 		"a manifest's read fails": func(b bucket.Bucket, id ID) bucket.Bucket { return misreading{b, id.key(), io.ErrUnexpectedEOF} },
 	} {
-		for victim := range 5 {
-			t.Run(fmt.Sprint(name, " ", victim), func(t *testing.T) {
+		for i := range 10 {
+			victim, linked := i%5, i < 5
+			t.Run(fmt.Sprint(name, " ", victim, ", linked ", linked), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					a, all := fiveBackups(t)
+					a, all := fiveBackups(t, linked)
 					kept, last := all[3:], all[4].ID
-					requireKept := func() {
+					harm := func() (found error) {
 						for _, m := range kept {
 							_, err := a.Manifest(t.Context(), m.ID)
 							require.NoError(t, err)
 							for _, p := range m.Shards[0] {
 								r := a.ReadPart(t.Context(), p)
 								defer r.Close()
-								require.NoError(t, r.Check())
+								found = errors.Join(found, r.Check())
 							}
 						}
+						return found
 					}
 					t.Log((&Archive{Bucket: spoil(a.Bucket, all[victim].ID)}).Sweep(t.Context(), last, kept[0].Began, last))
-					requireKept()
+					err := harm()
+					if name == "all of it is unlisted" && !linked && all[victim] == kept[0] { // Nothing names that backup.
+						testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+						return
+					}
+					require.NoError(t, err)
 
 					require.NoError(t, a.Sweep(t.Context(), last, kept[0].Began, last))
-					requireKept()
+					require.NoError(t, harm())
 					ids, err := a.IDs(t.Context())
 					require.NoError(t, err)
 					require.Equal(t, []ID{kept[0].ID, last}, ids)
@@ -122,7 +132,7 @@ func TestNoBadReplyMakesASweepHarmABackup(t *testing.T) {
 
 func TestADamagedManifestKeepsOnlyItsOwnChain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a, all := fiveBackups(t)
+		a, all := fiveBackups(t, true)
 		require.NoError(t, a.Put(t.Context(), all[3].ID.key(), strings.NewReader("damaged")))
 		require.ErrorIs(t, a.Sweep(t.Context(), all[4].ID, all[3].Began, all[4].ID), ErrDamaged)
 		parts, err := a.Stored(t.Context(), 0)

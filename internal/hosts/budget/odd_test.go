@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func TestALimiterThatRefusesWith503IsKeptTo(t *testing.T) {
@@ -51,21 +49,6 @@ func TestASlidingWindowIsKeptTo(t *testing.T) {
 
 func TestAShortSlidingWindowIsKeptTo(t *testing.T) {
 	keepToSlidingWindow(t, 3*time.Second)
-}
-
-func TestRequestsOfAFrozenNodeAreNotRefused(t *testing.T) {
-	l := &limiter{limit: 10, window: time.Second}
-	w := newWorld(1, 40*ms, map[Route]*limiter{Repo: l})
-	w.run(10 * time.Second)
-	w.host.Take(w.now, Repo) // Its holder freezes.
-	w.run(time.Minute)
-	for l.used < l.limit || w.now >= l.end {
-		w.run(ms)
-	}
-	outcome, _ := l.serve(w.now)
-	testenv.ExpectFailure(t, func(t assert.TestingT) {
-		assert.Equal(t, Succeeded, outcome)
-	})
 }
 
 func TestAHostThatFailedMostRequestsForAWhileGetsItsPaceBack(t *testing.T) {

@@ -1,0 +1,53 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestADeletedAccountIsHiddenAndPurgedInTime(t *testing.T) {
+	playStories(t, "TestPurgeTimesChild", purgeTimeStories())
+}
+
+func TestPurgeTimesChild(t *testing.T) { playStory(t, purgeTimeStories()) }
+
+func purgeTimeStories() (all []story) {
+	for _, c := range []struct {
+		name   string
+		around func(m *mirror, deletion func())
+	}{
+		{"announced", (*mirror).with},
+		{"in a gap", (*mirror).inGap},
+		{"while the node is stopped", func(m *mirror, deletion func()) { m.stop(); m.with(deletion); m.start() }},
+		{"in a gap while the node is stopped", func(m *mirror, deletion func()) { m.stop(); m.inGap(deletion); m.start() }},
+		{"just before a restart", func(m *mirror, deletion func()) { m.with(deletion); time.Sleep(time.Second); m.start() }},
+		{"just after a restart", func(m *mirror, deletion func()) { m.start(); m.with(deletion) }},
+		{"just after a move", func(m *mirror, deletion func()) {
+			m.with(func() { m.move(m.people[0], deleted) })
+			m.converge()
+			m.with(deletion)
+		}},
+	} {
+		for _, busy := range []bool{false, true} {
+			all = append(all, story{c.name + pick(busy, ", at a busy directory", ", at a quiet directory"), func(m *mirror) {
+				if busy {
+					m.keepDirectoryBusy(7 * time.Minute)
+				}
+				m.load()
+				p := m.people[0]
+				var began time.Time
+				c.around(m, func() { began = time.Now(); m.setStatus(p, deleted) })
+				time.Sleep(5*time.Second - time.Since(began))
+				require.False(m.t, m.serves(p))
+
+				// Five minutes must pass unless the directory shows that the account has not moved.
+				time.Sleep(pick(busy && !p.moved, 0, 5*time.Minute) + 20*time.Second - time.Since(began))
+				require.False(m.t, m.info(p).Loaded)
+				require.Equal(m.t, deleted, m.info(p).Status)
+			}})
+		}
+	}
+	return all
+}
