@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/larkfeed/atmirror/audit/record"
 	"github.com/larkfeed/atmirror/sim"
@@ -151,6 +152,25 @@ func (j *judge) timeHiding(repo int32, epochs []*epoch) {
 	}
 	j.window(span.From).Commits++
 	j.timeCommit("hiding "+j.rec.Repos[repo].DID, record.Revision{At: span.From}, seen, false)
+}
+
+// timePurges holds the first sight of each deleted account's purge to ten minutes.
+func (j *judge) timePurges() {
+	first := map[int32]record.Time{}
+	for _, feed := range j.rec.Feeds {
+		for _, change := range feed.Changes {
+			if change.Rev == record.Gone {
+				first[change.Repo] = min(change.At, cmp.Or(first[change.Repo], never))
+			}
+		}
+	}
+	for r, repo := range j.rec.Repos {
+		if at, seen := first[int32(r)]; seen && repo.Deleted() && repo.Order == nil {
+			if took := at.Sub(repo.Revs[len(repo.Revs)-1].At); took > 10*time.Minute {
+				j.violate(Unsettled, at, "%s is purged only after %s", repo.DID, took)
+			}
+		}
+	}
 }
 
 func (j *judge) checkIdentities() {

@@ -117,6 +117,7 @@ func Judge(rec *record.Record, marks []Mark) *Report {
 	j.checkOrders()
 	j.checkChannel()
 	j.checkRestarts(epochs)
+	j.timePurges()
 	j.checkIdentities()
 	j.checkLimits()
 	j.checkEnd()

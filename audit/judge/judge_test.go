@@ -167,6 +167,7 @@ func TestEachBreachIsCaught(t *testing.T) {
 		"hidden late":                  {Late, func(r *rec) { r.Repos[1].Hidden.From = at(5) }},
 		"node ends hiding":             {Unsettled, func(r *rec) { r.Reads[listingRead+1].Hidden = "takendown" }},
 		"feed ends hiding":             {Unsettled, func(r *rec) { r.Feeds[1].Changes[1].Hidden = true }},
+		"purged late":                  {Unsettled, func(r *rec) { r.Feeds[0].Changes[7].At = at(616) }},
 		"never purged":                 {Unsettled, func(r *rec) { r.Feeds[0].Changes = r.Feeds[0].Changes[:7] }},
 		"purge leaves a record":        {WrongState, func(r *rec) { r.Feeds[0].Changes[7].Delta = 0 }},
 		"purge on a rumour":            {Invented, func(r *rec) { r.Repos[2].Revs = r.Repos[2].Revs[:1] }},
