@@ -110,9 +110,9 @@ func (cs *Consumers) BehindInOwnLog(log store.ChangeLog) (names []string) {
 	return names
 }
 
-// MayBeInOwnLogs reports whether those can have anything of a repo.
+// MayBeInOwnLogs reports whether those can have anything of a repo. Its ID does not tell, since a purge gives it a new one.
 func MayBeInOwnLogs(log store.ChangeLog, s *actor.State) bool {
-	return s.Rev != 0 && s.ID <= log.Format1Loads
+	return s.Rev != 0 && log.Format1Loads != 0
 }
 
 // DeleteOwnLog deletes that log.

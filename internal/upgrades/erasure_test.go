@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/testenv"
@@ -53,6 +55,33 @@ func TestAnErasureWaitsForTheBacklogsOfFormat1(t *testing.T) {
 	awaitDone(stranger)
 	require.EventuallyWithT(t, waits, testenv.Patience, 10*time.Millisecond)
 
+	// Its purge alone would make it wait too, so see that the backlog is still there.
+	require.NoError(t, readUntilCommit(t, node, "following", behind[0]))
+
 	require.NoError(t, node.HurryErasures(t.Context(), behind))
 	awaitDone(behind[0])
+	require.ErrorIs(t, readUntilCommit(t, node, "following", behind[0]), changelog.ErrLapsed, "the backlog still has the account")
+}
+
+// readUntilCommit acks nothing.
+func readUntilCommit(t *testing.T, node *engine.Node, consumer, did string) error {
+	sub, err := feed.NewService(node).Open(t.Context(), feed.Options{Name: consumer, Spec: feed.Spec{Detail: changelog.Full}})
+	if err != nil {
+		return err
+	}
+	defer sub.Close()
+	reader := feed.Read(sub, func(_ int, items []changelog.Item) ([]changelog.Item, error) { return items, nil }, node.ShardOf(did))
+	for timeout := time.After(testenv.Patience); ; {
+		chunk, ok, err := reader.Next(timeout)
+		if err != nil {
+			return err
+		}
+		require.True(t, ok)
+		for _, item := range chunk.Value {
+			part, err := changelog.DecodePart(item.Data)
+			if require.NoError(t, err); part.DID == did && part.Rev > part.Since {
+				return nil
+			}
+		}
+	}
 }

@@ -4,7 +4,7 @@
 
 **Cause.** Logs of format 1 cannot lose one repo, and every erasure deleted them at once.
 
-**Fix.** Only an account that format 1 knew concerns them. Its erasure waits for the consumers that are behind in them, for the usual day, and names them.
+**Fix.** Only an account that has been loaded concerns them ([at first none did](erased-account-stays-in-format-1-backlogs.md)). Its erasure waits for the consumers that are behind in them, for the usual day, and names them.
 
 **Left.** A backup in that time still deletes them, since it must not hold the account.
 
