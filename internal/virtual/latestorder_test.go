@@ -153,10 +153,24 @@ func (m *lossless) check() {
 	for i, hidden := range m.hosts {
 		add(hidden, &want.BlockedHosts, losslessHosts[i])
 	}
+	m.awaitResumedErasures()
 	require.Equal(m.t, want, m.exclusions())
 	if m.awaitServed(served...); m.withSettings {
 		m.checkSettings()
 	}
+}
+
+// awaitResumedErasures gives five seconds to the erasures that an older copy had under way, and that have since been lifted.
+// A lifting takes effect only once its erasure has ended.
+func (m *lossless) awaitResumedErasures() {
+	m.within(5*time.Second, "the end of the lifted erasures", func() bool {
+		for i, account := range m.accounts {
+			if report, err := m.nodes[0].Erasures().Report(m.ctx, m.did(i)[0]); !account.erased && err == nil && report.WaitingFor != "" {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 func (a *archived) isServed(did string) bool {
@@ -236,7 +250,7 @@ func (a *archived) copyUploads() (repeat func()) {
 	}
 }
 
-var orderStories = []func(*archived){firstShardGoesBack, scheduleAfterARestore, ordersWhileTheStoreIsDown, backupFromBeforeTheRaise, manyUploads}
+var orderStories = []func(*archived){firstShardGoesBack, scheduleAfterARestore, ordersWhileTheStoreIsDown, backupFromBeforeTheRaise, manyUploads, backupDuringAnErasure}
 
 func TestTheLatestOrderHolds(t *testing.T) { playSeeds(t, "TestOrderStoriesChild", len(orderStories)) }
 
@@ -333,6 +347,34 @@ func backupFromBeforeTheRaise(a *archived) {
 	a.found(folder)
 	a.awaitServed(slices.Concat(a.did(0), a.did(1), a.did(2))...)
 	require.Equal(a.t, query.Exclusions{Erased: a.did(4), Blocked: a.did(3)}, a.exclusions())
+}
+
+func backupDuringAnErasure(a *archived) {
+	a.cfg.Replicas, a.cfg.Shards = 1, 3
+	a.cfg.Backups.To, a.cfg.Backups.Every = folder, 24*time.Hour
+	a.found("")
+	a.awaitBalance()
+	m := &lossless{archived: a}
+	m.check()
+	var dids []string
+	for i := range m.accounts {
+		dids, m.accounts[i].untracked = append(dids, a.did(i)...), i >= 3
+	}
+	require.NoError(a.t, a.nodes[0].Erase(a.ctx, dids))
+	a.save()
+	for _, did := range dids {
+		a.awaitErasure(did)
+	}
+	require.NoError(a.t, a.nodes[0].Unerase(a.ctx, dids))
+	require.NoError(a.t, a.nodes[0].Track(a.ctx, dids[:3]))
+	lost := a.holderOf(a.nodes[0].Cluster().ShardOf(dids[0]))
+	name := lost.Cluster().Name()
+	a.kill(lost)
+	time.Sleep(10 * time.Second)
+	_, err := a.nodes[0].Recover(a.ctx, engine.Recovery{Lost: []string{name}, Confirmed: true})
+	require.NoError(a.t, err)
+	a.t.Log("still being erased:", len(a.exclusions().Erased))
+	m.check()
 }
 
 func manyUploads(a *archived) {
