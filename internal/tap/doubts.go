@@ -29,6 +29,8 @@ type doubt struct {
 	until     time.Time
 	overtook  bool // An answer shows that the later ones came first.
 	repeating bool
+	late      bool // An event has timed out.
+	moved     bool // It comes from a [bequest].
 }
 
 // doubts take up to an eighth of heldBytes. The queue's lock guards them.
@@ -47,7 +49,7 @@ func (q *queue) doubtLocked(r *run, id uint64) {
 		d = &doubt{shard: r.shard, group: r.group}
 		q.doubts.byRepo[r.did] = d
 	}
-	d.owed++
+	d.owed, d.late = d.owed+1, d.late || r.late
 	if d.until = q.now().Add(doubtFor); q.doubts.byID[id] == nil {
 		q.doubts.byID[id], d.ids = d, append(d.ids, id)
 		q.doubts.charge(d, doubtBytes)
@@ -108,7 +110,11 @@ func (q *queue) settleDoubtsLocked() {
 			for _, r := range d.latest() {
 				q.returnLocked(r)
 			}
-		} else if !d.overtook && now.After(d.until) {
+		} else if d.overtook || !now.After(d.until) {
+			continue
+		} else if d.moved && d.owed > 0 { // The answer may have gone to the last hub.
+			d.overtook, d.moved = true, false
+		} else {
 			q.doubts.forget(did)
 		}
 	}

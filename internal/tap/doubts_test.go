@@ -10,13 +10,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func TestEventsThatOvertookASlowClientComeAgainAfterItsAck(t *testing.T) {
@@ -123,14 +124,56 @@ func TestARepeatOutlastsAnotherAccountsErasure(t *testing.T) {
 	}
 }
 
+// bequeath returns the queue's bequest as another node gets it, and the acks that may then be saved.
+func (r *rig) bequeath() (b bequest, saved []uint64) {
+	saved, _ = r.queue.sweep(r.now)
+	sent, err := cbor.Marshal(r.queue.bequest())
+	require.NoError(r.t, err)
+	require.NoError(r.t, cbor.Unmarshal(sent, &b))
+	b[0].Acked = saved[0]
+	return b, saved
+}
+
+func (r *rig) move() {
+	b, saved := r.bequeath()
+	r.restart(saved)
+	r.queue.inheritDoubts(b.doubts(0, store.Connection{}, saved[0], r.now))
+	require.Empty(r.t, r.drain())
+}
+
 func TestARepeatOutlastsAMoveOfTheHub(t *testing.T) {
 	r := newRig(t, 1)
 	slow, all := r.overtake()
-	saved, _ := r.queue.sweep(r.now)
-	r.restart(saved)
+	r.move()
+	r.move()
 	r.queue.ack([]uint64{slow.ID})
 	r.queue.sweep(r.now)
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, all[2:], r.drain()) })
+	require.Equal(t, all[2:], r.drain())
+	r.queue.sweep(r.now)
+	require.Nil(t, r.queue.bequest())
+}
+
+func TestAnAnswerThatIsLostInAMoveOnlyDelaysTheRepeat(t *testing.T) {
+	r := newRig(t, 1)
+	_, all := r.overtake()
+	r.move()
+	r.now = r.now.Add(doubtFor + time.Second)
+	var repeated []wireEvent
+	for range 5 {
+		r.queue.sweep(r.now)
+		repeated = append(repeated, r.drain()...)
+	}
+	require.Equal(t, all[2:], repeated)
+	require.Zero(t, r.queue.doubts.bytes)
+}
+
+func TestABequestIsVoidIfEventsMayHaveFollowedIt(t *testing.T) {
+	r := newRig(t, 1)
+	r.overtake()
+	b, saved := r.bequeath()
+	require.Len(t, b.doubts(0, store.Connection{}, saved[0], r.now), 1)
+	require.Empty(t, b.doubts(0, store.Connection{}, saved[0]+1, r.now))
+	require.Empty(t, b.doubts(0, store.Connection{Opened: 1}, saved[0], r.now))
 }
 
 func TestAnInheritedRepeatAndItsSecondReadingAreBothAcked(t *testing.T) {

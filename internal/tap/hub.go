@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -38,6 +39,7 @@ type hub struct {
 	home      int
 	shards    []auditedShard
 	inherited []legacy // by shard
+	bequest   bequest  // that its node had as it began
 }
 
 type lease struct {
@@ -61,7 +63,7 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 	if lead == nil || s.closed {
 		return nil, rpc.ErrRetry
 	}
-	h := &hub{home: home, queue: newQueue(s.node.Shards()), places: make([]places, s.node.Shards())}
+	h := &hub{home: home, queue: newQueue(s.node.Shards()), places: make([]places, s.node.Shards()), bequest: s.heir.bequest()}
 	h.ctx, h.stop = context.WithCancelCause(lead.Context())
 	abort := context.AfterFunc(ctx, func() { h.stop(ctx.Err()) })
 	if answers := s.beginAudit(h); firstOf(answers, home) < home {
@@ -93,7 +95,7 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 		filling.Go(func() { s.audit(h, shard) })
 	}
 	h.done.Go(func() {
-		s.tend(h, sub)
+		s.tend(h)
 		filling.Wait()
 		sub.Close()
 	})
@@ -139,6 +141,7 @@ func (s *Service) checkKept(ctx context.Context) error {
 func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *renderer, left legacy) error {
 	idle := time.NewTicker(idleEvery)
 	defer idle.Stop()
+	begun := false
 	for permitted, acked := uint64(0), uint64(0); h.ctx.Err() == nil; {
 		h.queue.awaitRoom(h.ctx, r.shard)
 		chunk, ok, err := reader.Next(idle.C)
@@ -166,6 +169,11 @@ func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *rendere
 		if acked == 0 && len(chunk.Value) > 0 {
 			acked = chunk.Value[0].Slot // The reader began at the saved ack.
 		}
+		if begins := cmp.Or(acked, p.end); !begun && begins != 0 {
+			if begun = true; former != left.of {
+				s.inherit(h, r.shard, former, begins)
+			}
+		}
 		if p.beyond() > permitted {
 			wish := changelog.Wish{Name: Consumer, Connection: own, Shift: chunk.Value[0].Shift, Acked: acked}
 			if permitted, err = s.node.AwaitSlots(h.ctx, r.shard, wish, p.beyond()); err != nil {
@@ -180,7 +188,12 @@ func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *rendere
 	return h.ctx.Err()
 }
 
-func (s *Service) tend(h *hub, sub *feed.Subscription) {
+func (s *Service) tend(h *hub) {
+	reports := make(chan []uint64, 1)
+	var saving sync.WaitGroup
+	saving.Go(func() { s.saveAcks(h, reports) })
+	defer saving.Wait()
+	defer close(reports)
 	tick := time.NewTicker(sweepEvery)
 	defer tick.Stop()
 	var warned time.Time
@@ -190,13 +203,11 @@ func (s *Service) tend(h *hub, sub *feed.Subscription) {
 		case <-h.ctx.Done():
 		}
 		acked, late := h.queue.sweep(time.Now().Add(-s.cfg.AckTimeout))
-		cursor := make(feed.Cursor, len(acked))
-		for shard, slot := range acked {
-			if cursor[shard] = h.places[shard].before(slot); cursor[shard].Log != 0 {
-				h.shards[shard].acked.Store(cursor[shard].Log)
-			}
+		select {
+		case <-reports: // This one replaces it.
+		default:
 		}
-		if sub.Ack(cursor); h.queue.owes() {
+		if reports <- acked; h.queue.owes() {
 			h.stop(errShedEventsDue)
 		}
 		if late != "" && time.Since(warned) > time.Minute {

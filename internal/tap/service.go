@@ -47,6 +47,7 @@ type Service struct {
 	ack     *rpc.Method[ackRequest, ackReply]
 	look    *rpc.Method[struct{}, shardState]
 	askOpen *rpc.NodeMethod[openQuestion, []string]
+	leave   *rpc.NodeMethod[bequest, struct{}]
 
 	starting syncx.LongMutex
 	closed   bool
@@ -54,6 +55,7 @@ type Service struct {
 	// recent has each hub of this node whose events may still be on their way to a client.
 	recent sync.Map
 
+	heir        heir
 	requests    *openRequests
 	stopWebhook func() // nil without one
 }
@@ -72,6 +74,7 @@ func (s *Service) Register(node *engine.Node, lookups handles.Config) {
 	s.ack = rpc.Register(node.Cluster().Calls(), "tap.ack", rpc.Leader, s.serveAcks)
 	s.look = query.OnReplica(node.Views(), "tap.look", readShardState)
 	s.askOpen = rpc.RegisterNode(node.Cluster().Calls(), "tap.open", s.requests.serve)
+	s.leave = rpc.RegisterNode(node.Cluster().Calls(), "tap.bequeath", s.heir.take)
 	node.Erasures().Await(s.holdsErased)
 }
 
@@ -96,5 +99,6 @@ func (s *Service) Close() {
 		h.stop(errors.New("the node is stopping"))
 		h.done.Wait()
 	}
+	s.heir.forget()
 	s.handles.Close()
 }

@@ -10,6 +10,6 @@
 
 **Wrong guess.** The next hub first inherited only acked events. A delete that was being repeated counted as unacked, so its create was left as the last.
 
-**Left.** A hub on another node knows nothing of a slow client: `TestARepeatOutlastsAMoveOfTheHub` is expected to fail.
+**Left.** A hub on another node [knew nothing of a slow client](tap-repeat-dies-with-its-hub.md).
 
 **Tests.** `TestARepeatHasNoEventThatALaterOneUndoes`, `TestARepeatOutlastsAnotherAccountsErasure`, `TestAnInheritedRepeatAndItsSecondReadingAreBothAcked`.
