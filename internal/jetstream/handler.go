@@ -87,9 +87,19 @@ func (h *Handler) newSession(r *http.Request, p protocol, from, given uint64, re
 // misses reports whether the log lacks some of what a new session is to send.
 func (s *session) misses() bool { return s.lostUntil != 0 && s.lostUntil >= s.unsent }
 
+// mayMissUntil returns the position of which a new session's client is to be warned, or 0.
+func (s *session) mayMissUntil() uint64 {
+	if s.misses() {
+		return s.lostUntil
+	} else if s.unsent < s.doubtedUntil {
+		return s.doubtedUntil
+	}
+	return 0
+}
+
 // outdated returns the fields of the message which says that.
 func (s *session) outdated() []byte {
-	return fmt.Appendf(nil, `"name":"OutdatedCursor","message":"the log may lack events up to the time %d"`, s.lostUntil)
+	return fmt.Appendf(nil, `"name":"OutdatedCursor","message":"the log may lack events up to the time %d"`, s.mayMissUntil())
 }
 
 // upgrade has replied if it fails.

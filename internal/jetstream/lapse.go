@@ -29,6 +29,8 @@ type beginning struct {
 	unsent uint64
 	// lostUntil is the position up to which the handshake owns up to missing events.
 	lostUntil uint64
+	// doubtedUntil follows a loss of writes. A cursor before it may come from those, if their leader's clock was ahead.
+	doubtedUntil uint64
 	// began is when the mirror did, and young says that it has lost nothing since.
 	began uint64
 	young bool
@@ -44,6 +46,9 @@ func (h *Handler) begin(ctx context.Context, from uint64, resumes bool) beginnin
 		}
 		b.cursor[shard].Log, b.unsent = log.Head, min(b.unsent, log.Head+1)
 		if resumes {
+			if loss := changelog.LastLoss(&log); loss != 0 {
+				b.doubtedUntil = max(b.doubtedUntil, loss+uint64(clocksApart.Microseconds()))
+			}
 			whole := max(log.Start, log.Began, changelog.LastLoss(&log), log.Unsure)
 			b.cursor[shard].Log = max(log.Start, log.Began, min(log.Head, max(from, 1)-1))
 			b.lostUntil, b.began, b.young = max(b.lostUntil, whole), max(b.began, log.Began), b.young && whole == log.Began

@@ -7,12 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/gorilla/websocket"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // lead gives the fixture new shards, whose leaders' clocks are ahead of the node's by some time.
@@ -67,5 +65,19 @@ func TestACursorFromALostLeaderWhoseClockWasAheadIsToldOfTheLoss(t *testing.T) {
 	require.NoError(t, err)
 	defer conn.Close()
 	resp.Body.Close()
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, resp.Header.Get(LostHeader)) })
+	require.NotEmpty(t, resp.Header.Get(LostHeader))
+	require.Equal(t, "info", client{conn, t}.next().Kind)
+}
+
+func TestACursorFromWellAfterALossIsNotWarned(t *testing.T) {
+	f := start(t, -1)
+	f.lead(-3 * time.Minute)
+	db := f.shards[0].View.Reader.(*pebble.DB)
+	for id := range f.shards {
+		changelogtest.LeadAhead(t, db, len(f.shards)+id, changelog.Era{Cluster: 3, Rewound: time.Hour}, -2*time.Minute)
+		f.shards[id] = changelogtest.Lead(t, db, len(f.shards)+id, changelog.Era{Cluster: 3, Rewound: time.Hour})
+	}
+	c := f.dial(fmt.Sprint("cursor=", time.Now().Add(-30*time.Second).UnixMicro()))
+	f.commit(1, create(post, "later", ""))
+	require.Equal(t, "commit", c.next().Kind)
 }

@@ -26,14 +26,14 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s := h.newSession(r, p, from, 0, req.cursor != 0)
 	s.deflates = strings.Contains(strings.Join(r.Header.Values("Sec-WebSocket-Extensions"), ","), "permessage-deflate")
 	var header http.Header
-	if s.misses() {
-		header = http.Header{LostHeader: {strconv.FormatUint(s.lostUntil, 10)}}
+	if until := s.mayMissUntil(); until != 0 {
+		header = http.Header{LostHeader: {strconv.FormatUint(until, 10)}}
 	}
 	if !s.upgrade(w, r, websocket.Upgrader{EnableCompression: true}, header) {
 		return
 	}
 	// Few libraries show a header. A cursor from before the mirror only asks for all that there is.
-	if s.misses() && !s.young && from >= wholeSeconds(s.began) {
+	if header != nil && !s.young && from >= wholeSeconds(s.began) {
 		info, _ := p.appendEvent(nil, &event{kind: "info", fields: s.outdated()}, s.unsent)
 		_ = p.write(s.conn, info) // The reader learns why a connection has ended.
 	}

@@ -50,7 +50,7 @@ func (h *Handler) ServeEvents(w http.ResponseWriter, r *http.Request) {
 	} else if !s.upgrade(w, r, websocket.Upgrader{Subprotocols: []string{subprotocol}}, nil) {
 		return
 	}
-	if s.misses() { // The reader learns why a connection has ended.
+	if s.mayMissUntil() != 0 { // The reader learns why a connection has ended.
 		_ = p.write(s.conn, fmt.Appendf(nil, envelope+`info",%s}}`, s.outdated()))
 	}
 	h.serve(r, s, request{filter: req.filter})
