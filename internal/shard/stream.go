@@ -256,6 +256,9 @@ func (r *repo) offer(ev *verify.Event, from *actor.Stored, arrived time.Time) ac
 	v := r.judge(ev, from, arrived)
 	switch v.Outcome {
 	case actor.Ignore:
+		if r.deletesWait(ev) {
+			return actor.Wait
+		}
 		r.l.fail(r.tellDeletes(ev))
 	case actor.Wait:
 		r.startVetting()
