@@ -6,10 +6,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
@@ -29,27 +27,4 @@ func TestAResumedTapKeepsNoRecordThatCameAndWentInTheLostTime(t *testing.T) {
 	k.readToEnd()
 	require.GreaterOrEqual(t, len(k.held[did]), 2)
 	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Len(t, k.held[did], 2) })
-}
-
-func TestAConsumerHearsWhyAnAccountThatReturnedInFormat2IsHidden(t *testing.T) {
-	for _, recorded := range []bool{true, false} {
-		m, did := mirrorOfOne(t)
-		m.commit(did)
-		c := m.keeper()
-		c.catchUp()
-		m.purge(did, actor.Deleted)
-		c.catchUp()
-		m.Update(func(u changelog.Update, _ *changelog.Consumers) { u.Header.Changes.Loads += 200 })
-		m.say(did, "")
-		m.commit(did)
-		load := store.Load{Number: m.State(did).InLog.Load, DID: did, Returned: recorded}
-		m.Update(func(u changelog.Update, _ *changelog.Consumers) { u.PutLoad(load) })
-		m.say(did, actor.Takendown)
-		c.catchUp()
-		if check := func(t assert.TestingT) { assert.Equal(t, actor.Takendown, c.held.repos[did].status) }; recorded {
-			check(t)
-		} else {
-			testenv.ExpectFailure(t, check)
-		}
-	}
 }

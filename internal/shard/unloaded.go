@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,7 +22,9 @@ func (l *Leader) numberUnloaded() error {
 	}
 	var writes errgroup.Group
 	writes.SetLimit(forgetAtOnce)
+	var returns changelog.Returns
 	err := l.view.States("", func(did string, s *actor.State) bool {
+		returns.Note(s)
 		if load := s.InLog.Load; !s.Loaded() && load != 0 && load <= log.Format1Loads { // Its purge took the ID that it was found by.
 			writes.Go(func() error {
 				return l.log.Commit(l.ctx, func(e *entry.Entry) { e.PutLoad(store.Load{Number: load, DID: did}) })
@@ -36,8 +39,26 @@ func (l *Leader) numberUnloaded() error {
 	})
 	if err = errors.Join(err, writes.Wait(), l.ctx.Err()); err != nil {
 		return err
+	} else if err := l.recordReturns(&returns, log); err != nil {
+		return err
 	}
 	return l.log.Commit(l.ctx, func(e *entry.Entry) { e.Header.Changes.AllNumbered = true })
+}
+
+func (l *Leader) recordReturns(returns *changelog.Returns, log store.ChangeLog) error {
+	const rowsAtOnce = 1000
+	rows, err := returns.Unrecorded(l.view, log)
+	for some := range slices.Chunk(rows, rowsAtOnce) {
+		if err != nil {
+			break
+		}
+		err = l.log.Commit(l.ctx, func(e *entry.Entry) {
+			for _, row := range some {
+				e.PutLoad(row)
+			}
+		})
+	}
+	return err
 }
 
 // CheckStarted fails until the leader has done that. No consumer may be opened before.

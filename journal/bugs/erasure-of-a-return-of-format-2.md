@@ -8,6 +8,6 @@
 
 **Cost.** A consumer that is still being sent its repos gets the `purge` of an erased account that it never had.
 
-**Left.** Other reasons to hide such a load still go by the row. The consumer then keeps `deleted` for it, and holds no records.
+**Left.** Other reasons to hide such a load still go by the row, which [is now mended](returns-of-format-2.md).
 
 **Test.** `changelog.TestAConsumerHearsOfTheErasureOfAnAccountThatReturnedInFormat2`.

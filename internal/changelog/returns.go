@@ -1,0 +1,35 @@
+package changelog
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Returns finds the loads that followed a purge, which format 2 did not record.
+type Returns struct{ latest roaring.Bitmap }
+
+// Note must first see the state of each of the shard's accounts.
+func (r *Returns) Note(s *actor.State) { r.latest.Add(s.InLog.Load) }
+
+// Unrecorded returns the rows that are to be written again.
+func (r *Returns) Unrecorded(v store.View, log store.ChangeLog) (rows []store.Load, _ error) {
+	const page = 4096
+	earlier := map[string]bool{} // the accounts of the loads so far that have had another since
+	for after := uint32(0); ; {
+		loads, err := v.Loads(log, after, log.Loads, page)
+		for _, load := range loads {
+			if after = load.Number; earlier[load.DID] && !load.Returned {
+				load.Returned = true
+				rows = append(rows, load)
+			}
+			if !r.latest.Contains(load.Number) {
+				earlier[load.DID] = true
+			}
+		}
+		if len(loads) < page || err != nil {
+			return rows, err
+		}
+	}
+}
