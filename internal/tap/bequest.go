@@ -33,12 +33,13 @@ type shardBequest struct {
 }
 
 type copiedDoubt struct {
-	DID      string
-	IDs      []uint64
-	Later    []copiedRun
-	Owed     int
-	Left     time.Duration
-	Overtook bool
+	DID            string
+	IDs            []uint64
+	Group          uint64
+	Later          []copiedRun
+	Owed           int
+	Left           time.Duration
+	Overtook, Late bool
 }
 
 type copiedRun struct {
@@ -48,35 +49,44 @@ type copiedRun struct {
 }
 
 // bequest returns nil if no repeat can become due. Doubts whose event has timed out go first, and then small ones.
+// What has long been in flight is added, since a hub that is killed cannot doubt that as it stops.
 func (q *queue) bequest() bequest {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	var open []*doubt
-	for _, d := range q.doubts.byRepo {
-		if len(d.later) > 0 && (d.owed > 0 || d.overtook || d.repeating) {
-			open = append(open, d)
+	var open []string
+	for did, d := range q.doubts.byRepo {
+		if d.open() {
+			open = append(open, did)
 		}
 	}
-	if len(open) == 0 {
-		return nil
-	}
-	rank := func(d *doubt) int {
+	rank := func(did string) int {
+		d := q.doubts.byRepo[did]
 		if d.late {
 			return d.bytes - heldBytes
 		}
 		return d.bytes
 	}
-	slices.SortFunc(open, func(a, b *doubt) int { return cmp.Compare(rank(a), rank(b)) })
-	b, size := make(bequest, len(q.windows)), 0
-	for i, d := range open {
-		if size += d.bytes; i > 0 && size > bequestBytes {
+	slices.SortFunc(open, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
+	b, size, now := make(bequest, len(q.windows)), 0, q.now()
+	for _, did := range open {
+		d := q.doubts.byRepo[did]
+		if size > 0 && size+d.bytes > bequestBytes {
 			break
 		}
-		c := copiedDoubt{DID: d.later[0].did, IDs: slices.Clone(d.ids), Owed: d.owed, Left: d.until.Sub(q.now()), Overtook: d.overtook || d.repeating}
+		c := copiedDoubt{DID: did, IDs: slices.Clone(d.ids), Group: d.group, Owed: d.owed, Left: d.until.Sub(now), Overtook: d.overtook || d.repeating, Late: d.late}
 		for _, r := range d.latest() {
 			c.Later = append(c.Later, copiedRun{r.resume, r.change, r.first, r.at, r.group, r.urgent, r.identity, r.events})
 		}
-		b[d.shard].Doubts = append(b[d.shard].Doubts, c)
+		b[d.shard].Doubts, size = append(b[d.shard].Doubts, c), size+d.bytes
+	}
+	for r := range q.contestedLocked {
+		if !q.stopped && size < bequestBytes && now.Sub(r.since) >= bequeathEvery {
+			c := copiedDoubt{DID: r.did, IDs: r.unackedIDs(), Group: r.group, Owed: r.left, Left: doubtFor, Late: r.late}
+			b[r.shard].Doubts, size = append(b[r.shard].Doubts, c), size+r.left*doubtBytes
+		}
+	}
+	if size == 0 {
+		return nil
 	}
 	return b
 }
@@ -89,7 +99,9 @@ func (b bequest) doubts(shard int, holder store.Connection, begins uint64, now t
 	}
 	found := map[string]*doubt{}
 	for _, c := range b[shard].Doubts {
-		d := &doubt{shard: shard, ids: slices.Clone(c.IDs), bytes: len(c.IDs) * doubtBytes, owed: c.Owed, until: now.Add(c.Left), overtook: c.Overtook, late: true, moved: true}
+		d := cmp.Or(found[c.DID], &doubt{shard: shard, group: c.Group, overtook: c.Overtook})
+		d.ids, d.bytes = append(d.ids, c.IDs...), d.bytes+len(c.IDs)*doubtBytes
+		d.owed, d.until, d.late = d.owed+c.Owed, now.Add(c.Left), d.late || c.Late
 		for _, sent := range c.Later {
 			r := &run{
 				did: c.DID, shard: shard, resume: sent.Resume, change: sent.Change, first: sent.First, at: sent.At, group: sent.Group,

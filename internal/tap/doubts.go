@@ -2,11 +2,8 @@ package tap
 
 import (
 	"bytes"
-	"context"
 	"slices"
 	"time"
-
-	"github.com/larkfeed/atmirror/internal/actor"
 )
 
 // An event that is sent again may still be with whoever had it first, and be applied there after the repo's later ones.
@@ -30,7 +27,8 @@ type doubt struct {
 	overtook  bool // An answer shows that the later ones came first.
 	repeating bool
 	late      bool // An event has timed out.
-	moved     bool // It comes from a [bequest].
+	moved     bool // It was late at an earlier hub.
+	erased    bool // is set only in a copy
 }
 
 // doubts take up to an eighth of heldBytes. The queue's lock guards them.
@@ -41,7 +39,7 @@ type doubts struct {
 }
 
 // doubtLocked notes that an event of a run goes out again.
-func (q *queue) doubtLocked(r *run, id uint64) {
+func (q *queue) doubtLocked(r *run, id uint64, late bool) {
 	d := q.doubts.byRepo[r.did]
 	if q.doubts.bytes > heldBytes/16 { // The rest is for later events.
 		return
@@ -49,11 +47,26 @@ func (q *queue) doubtLocked(r *run, id uint64) {
 		d = &doubt{shard: r.shard, group: r.group}
 		q.doubts.byRepo[r.did] = d
 	}
-	d.owed, d.late = d.owed+1, d.late || r.late
+	d.owed, d.late = d.owed+1, d.late || late
 	if d.until = q.now().Add(doubtFor); q.doubts.byID[id] == nil {
 		q.doubts.byID[id], d.ids = d, append(d.ids, id)
 		q.doubts.charge(d, doubtBytes)
 	}
+}
+
+func (q *queue) doubtRunLocked(r *run) {
+	for _, id := range r.unackedIDs() {
+		q.doubtLocked(r, id, r.late)
+	}
+}
+
+func (r *run) unackedIDs() (ids []uint64) {
+	for _, frame := range r.events {
+		if frame != nil {
+			ids = append(ids, frameID(frame))
+		}
+	}
+	return ids
 }
 
 func (ds *doubts) charge(d *doubt, n int) { d.bytes, ds.bytes = d.bytes+n, ds.bytes+n }
@@ -71,15 +84,14 @@ func (ds *doubts) forget(did string) {
 func (q *queue) noteSendingLocked(r *run, to *client) {
 	switch d := q.doubts.byRepo[r.did]; {
 	case r.client != nil && r.client != to:
-		for _, frame := range r.events {
-			if frame != nil {
-				q.doubtLocked(r, frameID(frame))
-			}
-		}
+		q.doubtRunLocked(r)
 	case r.client != nil || r.repeat || d == nil || r.group == d.group && len(d.later) == 0:
 	case q.doubts.bytes+r.size > heldBytes/8:
 		q.doubts.forget(r.did)
 	default:
+		if r.deletesAccount() {
+			d.later = nil
+		}
 		d.later = append(d.later, r.repeated())
 		q.doubts.charge(d, doubtBytes+r.size)
 	}
@@ -120,21 +132,32 @@ func (q *queue) settleDoubtsLocked() {
 	}
 }
 
+func (r *run) deletesAccount() bool {
+	return r.identity && bytes.HasSuffix(r.events[0], []byte(`"deleted"}}`))
+}
+
+// open reports whether a repeat can still become due, or is under way.
+func (d *doubt) open() bool { return d.owed > 0 || d.overtook || d.repeating }
+
+// rebuilds reports whether a repeat would delete the account, and then send all that followed.
+// That does harm if it is cut short, so the saved position stays before those events.
+func (d *doubt) rebuilds() bool { return len(d.later) > 1 && d.later[0].deletesAccount() }
+
 // latest leaves out each event that a later one undoes. A repeat can then be cut short anywhere, and does no harm.
 func (d *doubt) latest() (runs []*run) {
-	undone, deleted := map[string]bool{}, false
+	undone := map[string]bool{}
 	for _, sent := range slices.Backward(d.later) {
 		r := sent.repeated()
 		for i, frame := range r.events {
-			if frame == nil {
+			if frame == nil || d.rebuilds() {
 				continue
 			}
 			key := recordKey(frame)
-			if undone[key] || deleted {
+			if undone[key] {
 				r.events[i] = nil
 				r.left--
 			}
-			undone[key], deleted = true, deleted || r.identity && bytes.HasSuffix(frame, []byte(`"deleted"}}`))
+			undone[key] = true
 		}
 		if r.left > 0 {
 			runs = append(runs, r)
@@ -149,56 +172,4 @@ func recordKey(frame []byte) string {
 	_, rest, _ := bytes.Cut(frame, []byte(`","collection":`))
 	key, _, _ := bytes.Cut(rest, []byte(`,"action":"`))
 	return string(key)
-}
-
-// doubted returns a shard's doubts by repo.
-func (q *queue) doubted(shard int) map[string]*doubt {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	found := map[string]*doubt{}
-	for did, d := range q.doubts.byRepo {
-		if d.shard == shard {
-			found[did] = d
-		}
-	}
-	return found
-}
-
-// keepDoubts forgets a shard's doubts but for some repos'. It reports whether no other's event is being repeated.
-func (q *queue) keepDoubts(shard int, kept map[string]*doubt) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for did, d := range q.doubts.byRepo {
-		if d.shard == shard && kept[did] == nil {
-			q.doubts.forget(did)
-		}
-	}
-	return !slices.ContainsFunc(q.windows[shard].runs, func(r *run) bool { return r.repeat && r.state != done && kept[r.did] == nil })
-}
-
-// inheritDoubts takes those of a queue that has stopped.
-func (q *queue) inheritDoubts(former map[string]*doubt) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for did, was := range former {
-		d := *was
-		d.overtook = d.overtook || d.repeating
-		q.doubts.byRepo[did], q.doubts.bytes = &d, q.doubts.bytes+d.bytes
-		for _, id := range d.ids {
-			q.doubts.byID[id] = &d
-		}
-	}
-}
-
-// withoutErased keeps the doubts of the accounts that are seen not to be erased.
-func (s *Service) withoutErased(ctx context.Context, all map[string]*doubt) map[string]*doubt {
-	ctx, cancel := context.WithTimeout(ctx, lookPatience)
-	defer cancel()
-	kept := map[string]*doubt{}
-	for did, d := range all {
-		if repo, err := s.node.Repo(ctx, did); err == nil && repo.Status != actor.Erased {
-			kept[did] = d
-		}
-	}
-	return kept
 }

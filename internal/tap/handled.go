@@ -14,7 +14,7 @@ type point struct {
 	at   uint64 // the position in the log, which many changes can share; 0 in a backlog of format 1
 }
 
-func (r *run) point() point { return point{r.first, r.at} }
+func (r *run) point() point { return cmp.Or(r.replaces, point{r.first, r.at}) }
 
 // earlier takes the zero point for none.
 func (p point) earlier(other point) point {

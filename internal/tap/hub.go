@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -33,7 +34,8 @@ type hub struct {
 	stop   context.CancelCauseFunc
 	done   sync.WaitGroup
 	// leases has a lease for each attachment, by its ID.
-	leases sync.Map
+	leases  sync.Map
+	clients atomic.Int32
 
 	// home is the shard whose leader runs it: the first that answers.
 	home      int
@@ -197,10 +199,12 @@ func (s *Service) tend(h *hub) {
 	tick := time.NewTicker(sweepEvery)
 	defer tick.Stop()
 	var warned time.Time
-	for h.ctx.Err() == nil {
+	for going := true; going; {
 		select {
 		case <-tick.C:
 		case <-h.ctx.Done():
+			h.queue.stop()
+			going = false
 		}
 		acked, late := h.queue.sweep(time.Now().Add(-s.cfg.AckTimeout))
 		select {
@@ -225,7 +229,10 @@ func (s *Service) serveEvents(ctx context.Context, home int, id uint64, w io.Wri
 	}
 	c := &client{reports: true}
 	f, left := &flow{client: c, reported: syncx.NewSignal()}, make(chan struct{})
-	leave := sync.OnceFunc(func() { h.queue.leave(c); close(left) })
+	if h.clients.Add(1) > 1 {
+		h.queue.locked(func() { h.queue.shared = true })
+	}
+	leave := sync.OnceFunc(func() { h.clients.Add(-1); h.queue.leave(c); close(left) })
 	defer leave()
 	defer context.AfterFunc(ctx, leave)()
 	defer context.AfterFunc(h.ctx, leave)()

@@ -216,7 +216,7 @@ func (o *outbox) retry(d *delivery, took time.Duration) {
 func (o *outbox) doubt(d *delivery) {
 	o.locked(func() {
 		if r, _ := o.unackedLocked(d.id); r != nil {
-			o.doubtLocked(r, d.id)
+			o.doubtLocked(r, d.id, true)
 		}
 	})
 }

@@ -43,7 +43,8 @@ type run struct {
 	group    uint64 // runs with the same group may be in flight together
 	urgent   bool   // it goes before backfill
 	identity bool
-	repeat   bool // It comes from a [doubt].
+	repeat   bool  // It comes from a [doubt].
+	replaces point // is that of an unsent event whose news it brings, if any
 
 	events [][]byte // frames; nil once acked, or if filtered out
 	left   int      // how many are not nil
@@ -116,6 +117,8 @@ type queue struct {
 	working      []*client                   // those with a workingAt
 	doubts       doubts
 	unacked      int
+	shared       bool // It has had several clients at once.
+	stopped      bool
 	due          bool // events that were shed can be sent now
 	work         sync.Cond
 
@@ -189,7 +192,7 @@ func (q *queue) add(shard int, p page) {
 		q.unacked += r.left
 		if older := q.checking[r.did]; r.identity && older != nil {
 			if len(claims) > 0 && claims[0].unverified == r && older.unverified != nil {
-				claims[0].unchanged = claims[0].unchanged && older.unchanged // The app has yet to hear of the last change.
+				claims[0].replace(older)
 			}
 			// Each tells the whole state, so an older one must not come after it.
 			q.decideLocked(r.did, nil)
@@ -384,10 +387,15 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 		}
 		q.makeRoomLocked(w)
 		q.due = q.due || q.deferredDueLocked(w)
-		if acked = append(acked, w.end); len(w.runs) > 0 {
-			acked[shard] = w.runs[0].resume
+		acked = append(acked, min(w.end, cmp.Or(w.shedFrom, w.end)))
+		for _, r := range w.runs {
+			acked[shard] = min(acked[shard], r.resume)
 		}
-		acked[shard] = min(acked[shard], cmp.Or(w.shedFrom, w.end))
+	}
+	for _, d := range q.doubts.byRepo {
+		if d.open() && d.rebuilds() {
+			acked[d.shard] = min(acked[d.shard], d.later[1].resume)
+		}
 	}
 	for _, c := range q.working {
 		c.workingAt = 0

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
@@ -18,9 +19,10 @@ import (
 type openRequests struct {
 	ctx     context.Context // ends as the node stops
 	cancel  context.CancelFunc
-	room    chan struct{} // is shared by all the node's posters
-	overdue chan struct{} // is the room for those that have timed out
-	all     sync.Map      // of *openRequest
+	room    chan struct{}         // is shared by all the node's posters
+	overdue chan struct{}         // is the room for those that have timed out
+	all     sync.Map              // of *openRequest
+	queue   atomic.Pointer[queue] // of the newest poster
 }
 
 type openRequest struct {

@@ -35,6 +35,18 @@ type uncheckedHandle struct {
 
 func (c *uncheckedHandle) run() *run { return cmp.Or(c.verified, c.unverified) }
 
+// replace takes over an older check, of whose change the app may have yet to hear.
+// The log calls this one's handle unchanged, so the next hub must read both.
+func (c *uncheckedHandle) replace(older *uncheckedHandle) {
+	if c.unchanged && !older.unchanged && !older.loose {
+		for _, r := range []*run{c.unverified, c.verified} {
+			r.resume, r.replaces = older.unverified.resume, older.unverified.point()
+		}
+		c.since = older.since
+	}
+	c.unchanged = c.unchanged && older.unchanged
+}
+
 // The lists of checks that are due, the most urgent first.
 const (
 	liveChecks = iota
@@ -49,7 +61,7 @@ func (q *queue) beginCheckLocked(c *uncheckedHandle) {
 	if c.run().urgent {
 		list, most = liveChecks, mostUnchecked
 	}
-	if c.since = q.now(); q.waited[c.did].handle == c.handle {
+	if c.since = cmp.Or(c.since, q.now()); q.waited[c.did].handle == c.handle {
 		c.since = q.waited[c.did].since
 		delete(q.waited, c.did)
 	}

@@ -130,6 +130,7 @@ func newPoster(cfg Config, q *queue, requests *openRequests) *poster {
 		},
 	}}
 	p.renewed.Store(new(time.Time))
+	requests.queue.Store(q)
 	return p
 }
 
@@ -193,24 +194,25 @@ func (p *poster) request(ctx context.Context, d *delivery) (took time.Duration, 
 		p.outbox.doubt(d)
 		go func() {
 			defer hangUp()
-			p.awaitOverdue(ctx, d.id, answer)
+			p.awaitOverdue(d.id, answer)
 		}()
 		return postTimeout, fmt.Errorf("it has not answered in %v", postTimeout)
 	}
 }
 
 // awaitOverdue learns when the app is done with a request that has timed out, if there is room to keep it open.
-func (p *poster) awaitOverdue(ctx context.Context, id uint64, answer <-chan error) {
+func (p *poster) awaitOverdue(id uint64, answer <-chan error) {
 	select {
 	case p.requests.overdue <- struct{}{}:
 		defer func() { <-p.requests.overdue }()
 	default:
 		return
 	}
-	select {
-	case <-answer: //nolint:errcheck // Only its arrival matters.
-		p.outbox.locked(func() { p.outbox.answeredAgainLocked(id) })
-	case <-ctx.Done():
+	<-answer //nolint:errcheck // Only its arrival matters.
+	// A new hub may have yet to inherit the doubt.
+	ctx, cancel := context.WithTimeout(p.requests.ctx, drainPatience)
+	defer cancel()
+	for !p.requests.queue.Load().answeredLate(id) && syncx.Sleep(ctx, reattachWait) {
 	}
 }
 

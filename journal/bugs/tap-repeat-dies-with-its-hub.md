@@ -5,7 +5,7 @@
 **Cause.** The events that had overtaken it were only in the hub's memory.
 
 **Fix** (`internal/tap/bequest.go`, from version 6). While a repeat may become due, the hub gives every node a copy twice a second, and saves acks only after that. The next hub takes its own node's copy.
-An answer can be lost in the move, and a webhook's overdue request ends with its hub. So an inherited repeat that nobody has called for is sent when its ten minutes end.
+An answer can be lost in the move, and a webhook's comes to the former node. So if the event had timed out, an inherited repeat that nobody has called for is sent when its ten minutes end.
 
 | Option | Why not |
 |---|---|
@@ -15,6 +15,6 @@ An answer can be lost in the move, and a webhook's overdue request ends with its
 
 **Cost.** For up to ten minutes after an event has gone out twice, each node gets up to 2 MB a second, and acks are saved up to a second later.
 
-**Left.** A copy holds 1 MB, first of the repos whose event timed out. A node that has just started, or missed the last copy, has none that it can use. Nor is an event in doubt if it was only in flight as the hub moved.
+**Left.** A copy holds 1 MB, first of the repos whose event timed out. A node that has just started, or missed the last copy, has none that it can use.
 
 **Tests.** `TestASlowTapClientIsMadeUpForAfterTheHubsNodeIsKilled`, `TestARepeatOutlastsAMoveOfTheHub`, `TestAnAnswerThatIsLostInAMoveOnlyDelaysTheRepeat`, `TestABequestIsVoidIfEventsMayHaveFollowedIt`.
