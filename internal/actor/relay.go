@@ -114,10 +114,12 @@ func (s *State) DoubtsLifting(w World, relay string) bool {
 	return s.HeldBy(relay) && (recent(w, s.TakenDownAt) || s.TakenDownAt == 0 && (Claim{Status: s.Heard}).TakenDown())
 }
 
-// TakedownStatus is for a takedown that stands without a relay's answer: the status that caused the check, if that was one.
+// TakedownStatus is for a takedown that stands without a relay's answer: the status that caused the check, or else the present one, if that is one.
 func (s *State) TakedownStatus() string {
 	if (Claim{Status: s.Heard}).TakenDown() {
 		return s.Heard
+	} else if (Claim{Status: s.Said}).TakenDown() {
+		return s.Said
 	}
 	return Takendown
 }
