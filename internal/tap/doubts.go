@@ -83,7 +83,7 @@ func (ds *doubts) forget(did string) {
 // noteSendingLocked must see each run before it is sent.
 func (q *queue) noteSendingLocked(r *run, to *client) {
 	switch d := q.doubts.byRepo[r.did]; {
-	case r.client != nil && r.client != to:
+	case r.client != nil && (r.client != to || q.shared):
 		q.doubtRunLocked(r)
 	case r.client != nil || r.repeat || d == nil || r.group == d.group && len(d.later) == 0:
 	case q.doubts.bytes+r.size > heldBytes/8:

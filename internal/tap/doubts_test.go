@@ -188,3 +188,21 @@ func TestAnInheritedRepeatAndItsSecondReadingAreBothAcked(t *testing.T) {
 	saved, _ := r.queue.sweep(r.now)
 	require.Equal(t, r.ends, saved)
 }
+
+func TestASlowClientsSecondCopyIsMadeUpFor(t *testing.T) {
+	r, slow := newRig(t, 1), new(client)
+	r.appendRecords(app.Commit, alice, 2, 1)
+	r.appendRecords(app.Commit, alice, 3, 1)
+	r.read(0, 1<<30)
+	r.queue.shared = true
+	first := r.take(slow)
+	r.queue.sweep(r.now.Add(time.Second))
+	require.Equal(t, first, r.take(slow))
+	r.queue.ack([]uint64{first[0].ID})
+	later := r.drain()
+	require.Len(t, later, 1)
+
+	r.queue.ack([]uint64{first[0].ID})
+	r.queue.sweep(r.now)
+	require.Equal(t, later, r.drain())
+}
