@@ -171,9 +171,14 @@ func (c *Claim) TakeIfAmple(n int64) (taken bool) {
 
 // MayStay returns [ErrBusy] unless a sixteenth of the pool is left for such a claim. Clients that
 // stay for long must not fill it, or those who are there would be cut off at their next event.
+// Strangers also leave a sixteenth to each rank before theirs, for large claims too.
 func (c *Claim) MayStay() (err error) {
 	c.locked(func() {
-		if c.pool.held+c.pool.size/16 > c.limitLocked(0) {
+		limit, sixteenth := c.limitLocked(0), c.pool.size/16
+		if c.Stranger() {
+			limit = min(limit, c.pool.size*3/4-sixteenth*int64(c.rank-Modest))
+		}
+		if c.pool.held+sixteenth > limit {
 			c.pool.refused++
 			err = ErrBusy
 		}
