@@ -10,4 +10,9 @@
 
 **Left.** A volume's snapshot keeps the mark, and nothing else shows its age.
 
+A copy that was made under the last release has no mark. Its files' times of birth do show that it is a copy, since they follow its last write. But the directory is the same whether the original went on or not,
+and copying it is also a careful way to upgrade. Stopping Tap then would break the promise of an upgrade with no stop. So the manual says to go back only through a backup.
+
+If the node that `trust-disk` trusted is lost for good between a shard's election and the write that notes the loss, no other has the note. Sending it to the peers first would miss those that are down, as most are when the order is needed.
+
 **Tests.** `TestALoneNodeOnACopyOfItsDirectoryStopsTapUntilItIsResumed`.

@@ -1,0 +1,17 @@
+# A resumed consumer keeps what came and went in the lost time (open)
+
+**Found by** the list of known bugs (K104), and shown by an independent, model-run test of the clients and connectors.
+
+**Why no event can name the record.** Take two pasts. In one, a post is made after the backup, sent, and deleted while the mirror is down. In the other, a post with any other key is.
+Once the relay's window has passed, the backup, the host's export and the directory are the same in both, but for the revision's date. A client sends only ids, which the backup cannot turn into keys. So the mirror sends the same in both, and cannot send the right delete.
+
+| Way round | Why it is worse |
+|---|---|
+| Send `deleted` or a purge before each repo | It is the only word of Tap's that clears unnamed records. But apps also drop what they keep beside the records, such as a user's settings, which is why their operator chose `resume` over `drop`. Nor can it name an account that came and went. |
+| Do so only for repos that changed in the lost time | Those are the active users. |
+| Refuse `resume` | It is the only way on for an app with data of its own. |
+| Keep the keys that were sent outside the backup | A restore follows the loss of all nodes, so each event would have to wait for a write to a bucket, which not every mirror has. |
+
+The mirror never goes on by itself: it refuses such a consumer until an operator chooses. `drop` is exact, and so is a feed consumer that asks for `replace` and keeps its cursor.
+
+**Test.** `TestAResumedTapKeepsNoRecordThatCameAndWentInTheLostTime` is expected to fail.
