@@ -29,7 +29,7 @@ func TestReposOnWhichTheAppHangsLeaveRequestsForTheOthers(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), from+time.Second)
 			defer cancel()
 			p := newPoster(Config{Webhook: Webhook{URL: "http://app.test"}, Logger: slog.New(slog.DiscardHandler)}, r.queue, newOpenRequests())
-		defer p.requests.cancel()
+			defer p.requests.cancel()
 			p.renewed.Store(new(time.Now().Add(time.Hour)))
 			var handled atomic.Int64
 			p.client.Transport = roundTrip(func(req *http.Request) (*http.Response, error) {
