@@ -13,7 +13,8 @@ import (
 const (
 	// awayBytes is about what such a goroutine and its call take.
 	awayBytes = 16 << 10
-	// newsCalls are under way at most for the readers without a consumer. Each shard has its own part, and at least leastNewsCalls.
+	// newsCalls are under way at most for the live readers without a consumer, and as many for those that replay.
+	// Each shard has its own part, and at least leastNewsCalls.
 	newsCalls, leastNewsCalls = 128, 2
 	// openings is how many consumers are opened at once. One that takes longer than openingLasts makes way.
 	openings     = 16

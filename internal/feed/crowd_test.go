@@ -155,3 +155,52 @@ func TestANewLeadEmptiesATailOnlyAfterALoss(t *testing.T) {
 	require.NoError(t, w.extend(changelog.Tail{After: 30, Log: store.ChangeLog{Head: 40, Timeline: 3, LostAt: 35}}))
 	require.EqualValues(t, 30, w.now.Load().after)
 }
+
+// replayedNode never answers a read from before a position.
+type replayedNode struct {
+	*memNode
+	before  uint64
+	replays atomic.Int64
+}
+
+func (n *replayedNode) ReadChanges(ctx context.Context, shard int, req changelog.Request) (changelog.Page, error) {
+	if req.From.Log < n.before {
+		n.replays.Add(1)
+		<-ctx.Done()
+		return changelog.Page{}, ctx.Err()
+	}
+	return n.memNode.ReadChanges(ctx, shard, req)
+}
+
+func TestALiveReaderThatLeavesTheTailDoesNotWaitBehindAReplayingCrowd(t *testing.T) {
+	t.Parallel()
+	node := &replayedNode{memNode: newMemNode(t, 1)}
+	dids := node.load(1, 1)
+	commit := func() uint64 {
+		node.commitAll(dids)
+		header, err := node.shards[0].View.Header()
+		require.NoError(t, err)
+		return header.Changes.Head
+	}
+	old := commit()
+	node.before = commit()
+	service := NewService(node)
+	live := newsFrom(t.Context(), t, service, Cursor{{Log: node.before}})
+	node.commitAll(dids)
+	awaitItems(t, live, 1)
+	for live.feeds[0].away || !live.feeds[0].wasLive {
+		_, _, err := live.Next(time.After(time.Millisecond))
+		require.NoError(t, err)
+	}
+	for range newsCalls {
+		sub, err := service.Open(t.Context(), Options{From: Cursor{{Log: old}}})
+		require.NoError(t, err)
+		t.Cleanup(sub.Close)
+		readAhead(sub)
+	}
+	require.Eventually(t, func() bool { return node.replays.Load() == newsCalls }, testenv.Patience, time.Millisecond)
+
+	node.commitAll(dids)
+	live.sendAway(live.feeds[0]) // as for a commit that is too large for the tail
+	awaitItems(t, live, 1)
+}

@@ -178,6 +178,7 @@ func (r *Reader[T]) sweep() (Chunk[T], bool) {
 func (r *Reader[T]) readTail(l *shardFeed, t *tail) (c Chunk[T]) {
 	// After a restore, even a commit that the filter leaves out may call for a replacement.
 	concerned := l.concerned.Load() > l.req.From.Log || l.req.From.MayHoldMore != 0 || l.req.Consumer.Resumed != 0
+	l.wasLive = l.wasLive || t != nil && l.req.From.Log >= t.after
 	switch {
 	case r.historyRead(l):
 	case t == nil || t.log.Head <= l.req.From.Log:

@@ -75,7 +75,8 @@ type shared struct {
 	answers atomic.Int64 // to the tails' requests. A stream's messages do not count, since a node that cannot send still gets them.
 	// unanswered is raised when there has been none for a while.
 	unanswered syncx.Signal
-	newsCalls  []*semaphore.Weighted // by shard
+	// These are by shard. Readers that have yet to reach a tail have a line of their own, so that they delay no live one.
+	newsCalls, replayCalls []*semaphore.Weighted
 
 	mu   sync.Mutex
 	subs []*Subscription
@@ -117,7 +118,8 @@ func startShared(node Node) *shared {
 	sh := &shared{node: node, tails: make([]watchedTail, node.Shards()), unanswered: syncx.NewSignal()}
 	sh.ctx, sh.stop = context.WithCancelCause(context.Background())
 	for shard := range sh.tails {
-		sh.newsCalls = append(sh.newsCalls, semaphore.NewWeighted(int64(max(newsCalls/len(sh.tails), leastNewsCalls))))
+		calls := int64(max(newsCalls/len(sh.tails), leastNewsCalls))
+		sh.newsCalls, sh.replayCalls = append(sh.newsCalls, semaphore.NewWeighted(calls)), append(sh.replayCalls, semaphore.NewWeighted(calls))
 		sh.done.Go(func() { sh.saveAcks(shard) })
 	}
 	sh.done.Go(func() { sh.stop(WatchReady(sh.ctx, node)) })

@@ -53,6 +53,7 @@ type shardFeed struct {
 	away      bool
 	finished  bool // reading history
 	watching  bool // its tail
+	wasLive   bool // it has been within its tail
 	lastBytes int  // of its last page from a replica, or a fading share of a larger one before
 	// loads is the shard's last load number, as far as is known. end is the same when history was granted.
 	loads, end uint32
@@ -187,7 +188,10 @@ func (r *Reader[T]) readChanges(l *shardFeed) (changelog.Page, error) {
 		}).Stop()
 	}
 	if r.sub.name == "" {
-		calls := r.sub.shared.newsCalls[l.shard]
+		calls := r.sub.shared.replayCalls[l.shard]
+		if l.wasLive {
+			calls = r.sub.shared.newsCalls[l.shard]
+		}
 		if err := calls.Acquire(ctx, 1); err != nil {
 			return changelog.Page{}, err
 		}
