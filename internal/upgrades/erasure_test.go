@@ -46,13 +46,14 @@ func TestAnErasureWaitsForTheBacklogsOfFormat1(t *testing.T) {
 	}
 	require.EventuallyWithT(t, waits, testenv.Patience, 10*time.Millisecond)
 
-	// A later erasure in its shard shows that it has had its turn.
-	stranger := "did:web:a.test"
-	for i := 0; node.ShardOf(stranger) != node.ShardOf(behind[0]); i++ {
-		stranger = fmt.Sprintf("did:web:a%d.test", i)
+	// Later erasures in its shard show that it has had two turns. The first may only begin its grace.
+	for i, turns := 0, 0; turns < 2; i++ {
+		if stranger := fmt.Sprintf("did:web:a%d.test", i); node.ShardOf(stranger) == node.ShardOf(behind[0]) {
+			require.NoError(t, node.Erase(t.Context(), []string{stranger}))
+			awaitDone(stranger)
+			turns++
+		}
 	}
-	require.NoError(t, node.Erase(t.Context(), []string{stranger}))
-	awaitDone(stranger)
 	require.EventuallyWithT(t, waits, testenv.Patience, 10*time.Millisecond)
 
 	// Its purge alone would make it wait too, so see that the backlog is still there.

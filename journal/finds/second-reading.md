@@ -44,3 +44,33 @@ By reading only. It covers `*_test.go`, `sim`, `scenarios` and `audit`; the last
 - `jetstream.TestACursorThatIsOlderThanTheLogIsMovedUpAndToldSo`, `TestAClientIsToldThatADamagedReposResyncMayLackDeletes` and `TestAClientThatIsPastTheTimeOfATrustIsToldWhenTheShardIs`: also demand `info`. The first one's cursor is no longer from before the mirror began.
 - `replica.TestOneEndOfAMoveOutlivesTheOtherVoter`, `clickhouse`'s `forgottenText` and list of sessions, and `interop.TestBackupsAndExportsInSeaweedFS`: more checks.
 - `virtual`'s `fates`, `endUnheard`, `backupFromBeforeTheRaise` and `TestWritersOfOneBucket`: one more account, check or story each.
+
+## What became of the weaker ones
+
+By a reader who wrote none of them.
+
+| Test | Now |
+|---|---|
+| `TestALostVoterIsRemoved...` | Rightly gone: what it demanded lets both sides of a partition go on. With that behaviour put back, `TestTheSidesOfAPartitionCannotRemoveEachOther` fails. `TestTheAdviceToTheLastNodeWorks` has the cures that remain. |
+| The labels' test, and `probe` | Mended earlier. |
+| `TestAPurgedPersonIsNeitherServedNorKept` | **Put back.** Both handles, all of the untracked account and the deleted one's log items must be gone before the jump. |
+| `TestNoWordsInAnyOrder...` | **Narrowed.** Two weeks with no host no longer count as an announcement, and excuse nothing once the DID has a host again. The 14 days and the relay's list are the manual's rules. |
+| `TestAnAccountsReturnMovesNoIDOfAResumedTap` | **Reads the events again** at version 5. Each must come again, in a slot above all that were used, and the app must end exact. The same slots cannot be asked for, as they are meant to be new. |
+| `TestAFloodOfNamesStaysWithinTheBudget` | As strict as the product allows: one domain may now use the whole rate, and the flood lasts three seconds after a burst. Other domains must still get theirs. |
+| `TestAnswersSayThatAnAddedCollection...` | **Put back.** `Top` must have posts once the host is up. |
+| `TestNoBadReplyMakesASweepHarmABackup` | **Put back.** Every fault meets both kinds of manifest. The old faults pass. The new one harms a backup that no later manifest names, as with those of version 5, and is an expected failure. |
+| `TestAConsumerThatStopsReading...`, and `stall` | **Put back.** Plain `Read` is judged by the old bounds, and by `TestAReaderThatHasYetToAskLosesAnAccountThatIsHidden`. For a named reader, `readAhead` is plain `Read`. |
+| `TestLatestOrderChild` | **Put back** for orders, which meet a refill again. A backup is refused during one. It then [failed by chance](../bugs/unerase-waits-for-a-restored-erasure.md), for an older reason. |
+| `TestRefillChild`, `TestLateMoveChild` | Kept. The 30 minutes only guarded against a hang, and each wait has a limit of its own. `TestADeletedAccountIsHiddenAndPurgedInTime` times the purge. |
+| The two stories with an unaware relay, and `TestAPassFitsItsStepsToTheDisk` | Kept, for the reasons in the table above. |
+| `TestZoneSeeds` | Unchanged for three copies. **For five it is weaker than at 45b8896, and must be:** with a zone out, a third fault leaves two of five, and [going on there loses writes](../absent-votes.md#five-copies-with-two-away). Each harm is still played, and again with one node out, where no order may be needed. |
+
+## Other changes
+
+From a638004b to eca5c439 no existing test changed, but for the mending of `linkCut`. Since 45b8896:
+
+| File | Verdict |
+|---|---|
+| `engine/scope_test.go` | As strict. Only its choice of a port changed. |
+| `replica/resize_test.go`, `larkfeed/page_test.go` | As strict. The same ranges are drawn from the test's seed, by a source that goroutines can share. |
+| `testenv/openbug_test.go` | As strict. The check now runs inside its test, so a crash or a hang fails the run, as any test's does. A skip before the check is an ordinary skip. |
