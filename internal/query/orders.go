@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -14,6 +15,11 @@ type ordersRequest struct {
 }
 
 func readOrders(v store.View, r ordersRequest) ([]orders.Order, error) {
+	if h, err := v.Header(); err != nil {
+		return nil, err
+	} else if h.Scope == store.ChosenRepos && !h.TracksPlaced {
+		return nil, fmt.Errorf("%w: it has yet to list the accounts that were chosen earlier", rpc.ErrRetry)
+	}
 	return v.OrderRows(r.After, r.Limit)
 }
 

@@ -125,6 +125,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 		Leader: port{l}, Shard: l.changes, Hosts: env.Hosts, DB: env.DB, Spool: verify.Spool{FS: env.TempFS, Dir: env.TempDir},
 		Seed: env.Seed, Stats: &env.Stats.Fetches, Logger: l.logger,
 	}
+	l.fitTracksPlaced()
 	l.loadDirectory(header)
 	l.watchStaleness(&header)
 	l.folds = make(chan foldRequest, 1024)
@@ -179,6 +180,7 @@ func (l *Leader) start() error {
 	l.spawn(l.countUnkept)
 	l.spawn(l.indexTroubled)
 	l.spawn(l.tendDamaged)
+	l.spawn(l.placeEarlyTracks)
 	l.spawn(l.hideBanned)
 	l.spawn(l.endVoidTakedowns)
 	l.spawn(l.watchSeed)

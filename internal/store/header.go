@@ -72,6 +72,8 @@ type Header struct {
 	TheftsSought bool `cbor:"35,keyasint,omitempty"`
 	// Narrowed is set in a shard of ChosenRepos once every state has been fitted to that scope.
 	Narrowed bool `cbor:"34,keyasint,omitempty"`
+	// TracksPlaced, from version.Sixth, is set in such a shard once the repos that it had before the raise or the narrowing have orders.
+	TracksPlaced bool `cbor:"36,keyasint,omitempty"`
 	// TroubledIndexed is set once every repo that is behind, parked or failing has its row.
 	TroubledIndexed bool `cbor:"57,keyasint,omitempty"`
 	// Counted is set in a partial mirror once every repo's state is Counted. Unkept is their sum.

@@ -4,41 +4,55 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/engine"
-	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
+var oldTrackStories = []struct{ scheduled, narrowed bool }{{}, {scheduled: true}, {narrowed: true}}
+
 func TestARecoveryKeepsTracksFromBeforeTheRaise(t *testing.T) {
-	playSeeds(t, "TestOldTracksChild", 1)
+	playSeeds(t, "TestOldTracksChild", len(oldTrackStories))
 }
 
 func TestOldTracksChild(t *testing.T) {
 	withBucket(t, func(a *archived) {
-		a.cfg.Shards, a.cfg.Replicas, a.cfg.Chosen = 3, 1, true
-		a.cfg.Versions = version.Range{Oldest: version.First, Newest: version.PacksInColumns}
+		t, story := a.t, oldTrackStories[*from%uint64(len(oldTrackStories))]
+		a.cfg.Shards, a.cfg.Replicas, a.cfg.Chosen, a.cfg.Backups.To = 3, 1, !story.narrowed, pick(story.scheduled, folder, "")
+		if !story.narrowed {
+			a.cfg.Versions = version.Range{Oldest: version.First, Newest: version.PacksInColumns}
+		}
 		a.found("")
-		require.NoError(a.t, a.nodes[0].Track(a.ctx, a.did(0)))
-		a.awaitServed(a.did(0)...)
 		a.awaitBalance()
-		a.restartWith(func(c *engine.Config) { c.Versions = version.Program() })
-		_, err := a.nodes[0].Cluster().RaiseVersion(a.ctx)
-		require.NoError(a.t, err)
-		time.Sleep(5 * time.Second)
-		require.NoError(a.t, a.nodes[0].Track(a.ctx, a.did(1)))
-		exported, err := a.nodes[0].Orders(a.ctx, "", 100)
-		require.NoError(a.t, err)
+		repos := a.reposAwayFromTheFirstNode(2)
+		kept, dropped := a.did(repos[0]), a.did(repos[1])
+		require.NoError(t, a.nodes[0].Track(a.ctx, dropped))
+		a.awaitServed(dropped...)
+		a.save()
+		require.NoError(t, a.nodes[0].Untrack(a.ctx, dropped))
+		if !story.narrowed {
+			require.NoError(t, a.nodes[0].Track(a.ctx, kept))
+		}
+		a.awaitServed(kept...)
+		a.restartWith(func(c *engine.Config) { c.Versions, c.Chosen = version.Program(), true })
+		if !story.narrowed {
+			_, err := a.nodes[0].Cluster().RaiseVersion(a.ctx)
+			require.NoError(t, err)
+		}
+		exported, err := a.nodes[0].Orders(a.ctx, "", 1000)
+		require.NoError(t, err)
+		time.Sleep(2 * time.Minute)
 
-		order := a.loseShardOf(0, "")
-		order.Exclusions = &exported.Exclusions
+		order := a.loseShardOf(repos[0], a.cfg.Backups.To)
+		if !story.scheduled {
+			order.Exclusions = &exported.Exclusions
+		}
 		report, err := a.nodes[0].Recover(a.ctx, order)
-		require.NoError(a.t, err)
-		require.True(a.t, report.LosesTracks)
+		require.NoError(t, err)
+		require.True(t, report.LosesTracks)
 		time.Sleep(time.Minute)
-		served := a.isServed(a.did(0)[0])
-		testenv.ExpectFailure(a.t, func(t assert.TestingT) { assert.True(t, served) })
+		require.True(t, a.isServed(kept[0]))
+		require.False(t, a.isServed(dropped[0]))
 	})
 }

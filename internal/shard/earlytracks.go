@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/orders"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// mostEarlyTracks keeps a mirror that was narrowed from the whole network from a list that no recovery would take.
+const mostEarlyTracks = 2_000_000
+
+func countedRepos(h *store.Header) (repos int64) {
+	for _, count := range h.Repos[store.Waiting:] {
+		repos += count
+	}
+	return repos
+}
+
+// fitTracksPlaced comes before the leader's first entry.
+func (l *Leader) fitTracksPlaced() {
+	places := l.PlacesOrders()
+	l.log.Note(func(h *store.Header) { h.TracksPlaced = l.Chosen() && (h.TracksPlaced || places && h.LastRepo == 0) })
+}
+
+// placeEarlyTracks gives an order to each repo that was chosen before the raise, or by a narrowing, so that lists have it too.
+func (l *Leader) placeEarlyTracks() error {
+	if !l.Chosen() {
+		return nil
+	}
+	for !l.PlacesOrders() {
+		if !syncx.Sleep(l.ctx, time.Second) {
+			return nil
+		}
+	}
+	var done bool
+	var repos int64
+	if l.log.Locked(func(h *store.Header) { done, repos = h.TracksPlaced, countedRepos(h) }); done {
+		return nil
+	} else if repos*int64(l.env.Shards) > mostEarlyTracks {
+		l.logger.Warn("too many repos are chosen for a list to name them, so only backups have those that were chosen until now", "repos", repos)
+	} else if done, err := l.scanEarlyTracks(); !done {
+		return err
+	}
+	return l.log.Commit(l.ctx, func(e *entry.Entry) { e.Header.TracksPlaced = true })
+}
+
+func (l *Leader) scanEarlyTracks() (done bool, _ error) {
+	l.mu.Lock()
+	dids := slices.Sorted(maps.Keys(l.repos)) // A track that met the raise may have yet to reach the log.
+	l.mu.Unlock()
+	return l.scan("", func(did string, s *actor.State) {
+		if isChosen(s) {
+			dids = append(dids, did)
+		}
+	}, func() (bool, error) {
+		page := dids
+		dids = nil
+		return true, l.eachOrdered(l.ctx, page, earlyTrack, func() {})
+	})
+}
+
+func isChosen(s *actor.State) bool { return !s.Removed() && (s.Tracked || s.Rev != 0) }
+
+// earlyTrack takes the earliest place, and so yields to any exclusion that the shard has lost.
+func earlyTrack(_ int, r *repo) []orders.Order {
+	if !isChosen(&r.State) || r.lastOrder(orders.Tracking).Status != "" {
+		return nil
+	}
+	return []orders.Order{{Status: orders.Added, Name: r.DID, Place: orders.Earliest}}
+}
