@@ -36,11 +36,13 @@ type comparison struct {
 	cursor       string
 	pages, tries int
 	began, next  time.Time
+	// passed is where the stream stood when the last pass ended.
+	passed Place
 }
 
-// inheritCut takes up what an earlier follower has left undone. Once a pass has ended, the shards' word is only an echo of ours.
-func (c *comparison) inheritCut() {
-	if c.next.IsZero() && !c.cut.Swap(true) {
+// inheritCut takes up what an earlier follower has left undone. A shard's word from before our last pass ended is only an echo of ours.
+func (c *comparison) inheritCut(p Place) {
+	if echo := !c.next.IsZero() && p.Run == c.passed.Run && p.Seq <= c.passed.Seq; !echo && !c.cut.Swap(true) {
 		c.owed.Store(true)
 	}
 }
@@ -77,6 +79,8 @@ func (r *reading) compare(ctx context.Context) {
 			c.cursor, c.pages, c.tries = cursor, c.pages+1, 0
 			continue
 		}
+		seq, _, _ := r.progress.now()
+		c.passed = Place{Run: r.run, Seq: seq}
 		c.next = time.Now().Add(max(listRest, time.Since(c.began)))
 		if c.cursor, c.pages, c.tries, c.began = "", 0, 0, (time.Time{}); !c.owed.Load() {
 			c.cut.Store(false)

@@ -47,6 +47,10 @@ func noteDropped(v store.View, w *store.Writes, did string, labelers []string, f
 	return err
 }
 
+func listedKey(v store.View, did, labeler string) []byte {
+	return v.Shard.LabelKey(kindListed).Str(did + " " + labeler)
+}
+
 // Erase deletes the labels of an account and of its records.
 func Erase(v store.View, w *store.Writes, did string, format int) error {
 	var labelers []string
@@ -56,6 +60,9 @@ func Erase(v store.View, w *store.Writes, did string, format int) error {
 			err := decode(value, &row)
 			w.Delete(v.Shard.LabelKey(kindLabel).Str(start + string(rest)))
 			w.Delete(v.Shard.LabelKey(kindChange).U64(row.Position))
+			if row.Seq == 0 && format >= version.Sixth {
+				w.Set(listedKey(v, did, row.Label.Src), nil)
+			}
 			if !slices.Contains(labelers, row.Label.Src) {
 				labelers = append(labelers, row.Label.Src)
 			}
@@ -87,6 +94,7 @@ func regainDropped(v store.View, w *store.Writes, b Batch, place Place, format i
 	if format < version.Sixth {
 		return forgetPlacesForUnerased(v, w)
 	}
+	cut := place.Cut
 	err := eachUnerased(v, w, func(did string, value []byte) error {
 		d, err := decodeDropped(v, value)
 		switch rereading, lost := d[b.Labeler]; {
@@ -94,8 +102,13 @@ func regainDropped(v store.View, w *store.Writes, b Batch, place Place, format i
 			return err
 		case rereading:
 			delete(d, b.Labeler)
+			w.Delete(listedKey(v, did, b.Labeler))
 		default:
-			d[b.Labeler], startsOver = true, true
+			listed, err := v.Get(listedKey(v, did, b.Labeler), func([]byte) error { return nil })
+			if err != nil {
+				return err
+			}
+			d[b.Labeler], startsOver, cut = true, true, cut || listed
 		}
 		if k := v.Shard.LabelKey(kindDropped).Str(did); len(d) == 0 {
 			w.Delete(k)
@@ -105,7 +118,7 @@ func regainDropped(v store.View, w *store.Writes, b Batch, place Place, format i
 		return nil
 	})
 	if startsOver {
-		w.Set(v.Shard.LabelKey(kindPlace).Str(b.Labeler), encode(Place{HeardAt: place.HeardAt}))
+		w.Set(v.Shard.LabelKey(kindPlace).Str(b.Labeler), encode(Place{HeardAt: place.HeardAt, Cut: cut}))
 	}
 	return startsOver, err
 }

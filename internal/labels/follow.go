@@ -55,6 +55,8 @@ type Follower struct {
 	Send   func(context.Context, map[int]Batch) (map[int]bool, error)
 
 	comparison comparison
+	// run is that of the latest connection.
+	run Run
 	// The last connection ended at lastSeq, where the stream had stood since movedAt.
 	lastSeq int64
 	movedAt time.Time
@@ -93,14 +95,18 @@ func (f *Follower) Follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	served := false
+	served, unread := false, false
 	for _, p := range places {
+		unread = unread || p.HeardAt == 0
 		if served = served || p.HeardAt != 0; p.Cut {
-			f.comparison.inheritCut()
+			f.comparison.inheritCut(p)
 		}
 	}
 	start := Place{Run: Run{src.name(), rand.Uint64()}} //nolint:gosec // It need only differ.
 	from := earliest(places, start)
+	if unread && !src.marked && from.Run != f.run { // Such a place does not say whether its follower found the stream cut.
+		from = start
+	}
 	if from == start {
 		f.comparison.owed.Store(true) // A shard may also have lost what only the listing has.
 	}

@@ -140,10 +140,19 @@ func (r *reading) askForHead(ctx context.Context, seq, rate int64) error {
 	if errors.Is(err, errFutureCursor) {
 		r.progress.expect(h)
 		return nil
-	} else if _, movedAt, _ := r.progress.now(); err == nil && time.Since(movedAt) >= emptyFor {
+	} else if _, movedAt, _ := r.progress.now(); err == nil && (time.Since(movedAt) >= emptyFor || r.isOnlyListed(ctx)) {
 		return r.inferHead(ctx, 0)
 	}
 	return err
+}
+
+// isOnlyListed reports whether the whole stream has aged out, and the listing will make up for it.
+func (r *reading) isOnlyListed(ctx context.Context) bool {
+	if seq, movedAt, _ := r.progress.now(); seq != 0 || time.Since(movedAt) < stillFor || !r.comparison.cut.Load() {
+		return false
+	}
+	_, _, err := r.list(ctx, "")
+	return err == nil
 }
 
 // inferHead takes silence for an answer, but only from a labeler that shows itself at work meanwhile:

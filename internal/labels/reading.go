@@ -51,6 +51,7 @@ func (f *Follower) read(ctx context.Context, src source, from Place, served bool
 	if f.lastSeq != from.Seq || from.Seq == 0 {
 		f.movedAt = time.Now()
 	}
+	f.run = from.Run
 	g, ctx := errgroup.WithContext(ctx)
 	r := &reading{
 		Follower: f, source: src, began: f.Date(), whole: from.Seq == 0, at: from, sent: slices.Repeat([]int64{from.Seq}, f.Shards),

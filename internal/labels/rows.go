@@ -20,6 +20,7 @@ const (
 	kindHead    = 'h' // -> the last position
 	kindPlace   = 'p' // labeler -> Place
 	kindDropped = 'd' // DID -> dropped
+	kindListed  = 'q' // DID and labeler -> nothing, if some of those came only from queryLabels
 )
 
 // Run is one reading of a labeler's stream from its start, which may take many connections.
@@ -37,7 +38,7 @@ type Place struct {
 	HeardAt int64
 	// Mark tells the frame at Seq from another with that number. It is 0 before [version.Sixth].
 	Mark uint64 `cbor:",omitempty"`
-	// Cut says that the stream has lost labels from before Seq, and the listing has yet to bring them. It is false before [version.Sixth].
+	// Cut says that the stream lacks labels from before Seq, and the listing has yet to bring them. It is false before [version.Sixth].
 	Cut bool `cbor:",omitempty"`
 }
 
@@ -105,7 +106,9 @@ func Apply(v store.View, w *store.Writes, b Batch, now time.Time, format int) (f
 	if err != nil || b.After != 0 && (place.Run != b.Place.Run || place.Seq < b.After) {
 		return false, err
 	}
-	if b.ToAll {
+	if place.Cut && place.Run == (Run{}) && b.Place.HeardAt != 0 { // The follower has yet to hear that an unerased account needs the listing.
+		return false, nil
+	} else if b.ToAll {
 		if startsOver, err := regainDropped(v, w, b, place, format); startsOver || err != nil {
 			return false, err
 		}
