@@ -159,6 +159,8 @@ type Query struct {
 	// Unreachable selects only those hosts, and in order of name, starting after After.
 	Unreachable bool
 	After       string
+	// OnlyListing lets a leader that has yet to take up its hosts answer with nothing but that total. An earlier release ignores it.
+	OnlyListing bool `cbor:",omitempty"`
 }
 
 // Summary answers a Query. Its totals cover every host, listed or not.

@@ -2,7 +2,14 @@ package hosts
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 )
 
 // Listing reports whether a list that adds repos to the mirror has yet to be read to its end.
@@ -11,6 +18,35 @@ func (s *Service) Listing(ctx context.Context) (bool, error) {
 		isRead := func(relay string) bool { return s.Relay(relay).Signal.EndedAt != 0 }
 		return s.cfg.Signal != "" && len(s.relays) > 0 && !slices.ContainsFunc(s.relays, isRead), nil
 	}
-	sum, err := s.Hosts(ctx, Query{Limit: 1})
+	sum, err := s.Hosts(ctx, Query{Limit: 1, OnlyListing: true})
 	return sum.Listing > 0, err
+}
+
+// reportOn answers for one shard.
+func (s *Service) reportOn(ctx context.Context, shard int, q Query) (Summary, error) {
+	sum, err := atOwner(s, (*owner).report)(ctx, shard, q)
+	if errors.Is(err, rpc.ErrRetry) && q.OnlyListing && s.cfg.LocalRows != nil {
+		return s.storedListings(shard)
+	}
+	return sum, err
+}
+
+// storedListings counts the first listings that the shard's last owner left unfinished.
+func (s *Service) storedListings(shard int) (sum Summary, _ error) {
+	rows := 0
+	err := s.cfg.LocalRows(shard, func(key string, value []byte) {
+		rows++
+		host, listed := strings.CutPrefix(key, sweepRow)
+		if !listed && key != seedRow+s.cfg.Seed || s.Banned(host) {
+			return
+		}
+		var saved sweep.Saved
+		if cbor.Unmarshal(value, &saved) != nil || (saved.Began.IsZero() || saved.Partial) && saved.Failing.IsZero() {
+			sum.Listing++
+		}
+	})
+	if err == nil && rows == 0 { // The shard may have left this node.
+		err = rpc.ErrRetry
+	}
+	return sum, err
 }

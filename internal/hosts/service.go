@@ -99,7 +99,7 @@ func New(cfg Config, c *cluster.Cluster, mirror Mirror) *Service {
 	s := newService(cfg, c, mirror)
 	s.add = rpc.Register(c.Calls(), "hosts.add", rpc.Leader, atOwner(s, confirmed((*owner).add)))
 	s.force = rpc.Register(c.Calls(), "hosts.force", rpc.Leader, atOwner(s, confirmed((*owner).force)))
-	s.report = rpc.Register(c.Calls(), "hosts.report", rpc.Leader, atOwner(s, (*owner).report))
+	s.report = rpc.Register(c.Calls(), "hosts.report", rpc.Leader, s.reportOn)
 	s.relay = rpc.Register(c.Calls(), "hosts.relay", rpc.Leader, atOwner(s, confirmed((*owner).relayState)))
 	s.describe = rpc.Register(c.Calls(), "hosts.describe", rpc.Leader, atOwner(s, (*owner).describe))
 	s.deputies = s.registerDeputies(c)

@@ -63,7 +63,6 @@ func (c *census) expired() bool {
 // censuses lets a node's requests share the latest.
 type censuses struct {
 	listedUntil atomic.Pointer[time.Time]
-	listing     atomic.Bool // the last answer, which stands while a leader has yet to take up its hosts
 
 	mu     sync.Mutex
 	latest *census
@@ -126,14 +125,12 @@ func (q *Service) unlisted(ctx context.Context) Gaps {
 	all, began := q.calls.censuses, time.Now()
 	if until := all.listedUntil.Load(); q.cfg.Listing == nil || until != nil && began.Before(*until) {
 		return 0
-	} else if listing, err := q.cfg.Listing(ctx); err == nil {
-		if all.listing.Store(listing); !listing {
-			all.listedUntil.Store(new(time.Now().Add(min(listingsRest*time.Since(began), longestListingsRest))))
-		}
-	}
-	if all.listing.Load() {
+	} else if listing, err := q.cfg.Listing(ctx); err != nil {
+		return gapUnknown
+	} else if listing {
 		return gapUnloaded
 	}
+	all.listedUntil.Store(new(time.Now().Add(min(listingsRest*time.Since(began), longestListingsRest))))
 	return 0
 }
 

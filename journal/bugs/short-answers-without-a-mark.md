@@ -10,4 +10,5 @@
 
 **Tests.** `virtual.TestAnUnfinishedFirstListingMarksAnswers` and `TestAPlainRouteSaysThatItsAnswerIsPartial`.
 
-While a shard's leader has yet to take up its hosts, the last answer about listings stands. At first that gave the mark `unknown`, and the tests of upgrades failed, since whole answers carried it while a leader converted old rows. A node that has had no answer yet gives no mark then. Reading the stored rows of the hosts would close that.
+A leader that had yet to take up its hosts gave no answer about listings. At first that gave the mark `unknown`, and the tests of upgrades failed, since whole answers carried it while a leader converted old rows. Then the last answer stood, so a node that had had none gave no mark.
+Now such a leader counts from the hosts' stored rows, and silence is `unknown` again. Tests: `hosts.TestALeaderThatIsStartingTellsOfUnfinishedListings`, `query.TestAnUnansweredQuestionAboutListingsMarksAnswers`.

@@ -1,0 +1,14 @@
+package query
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnUnansweredQuestionAboutListingsMarksAnswers(t *testing.T) {
+	q := &Service{cfg: Config{Listing: func(context.Context) (bool, error) { return false, context.DeadlineExceeded }}}
+	q.calls.censuses = new(censuses)
+	require.Equal(t, gapUnknown, q.unlisted(t.Context()))
+}
