@@ -11,9 +11,13 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/orders"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/version"
@@ -33,13 +37,16 @@ type refills struct {
 	relisted *rpc.Method[string, hosts.Relisting]
 	reaches  *rpc.Method[[]string, map[string]hosts.Reach]
 	awaited  *rpc.Method[none, string]
+	tracked  *rpc.Method[orders.Place, bool]
+	warnings rate.Sometimes
 
 	regained sync.Map // has the shards whose leaders are here, and have their hosts back
 	waitsFor sync.Map // by shard, in words
 }
 
 func (n *Node) registerRefills() *refills {
-	f := &refills{n: n}
+	f := &refills{n: n, warnings: rate.Sometimes{Interval: time.Hour}}
+	f.tracked = query.OnReplica(n.views, "refill.tracked", n.hasTrackBefore)
 	f.named = rpc.Register(n.cluster.Calls(), "refill.named", rpc.Leader, func(_ context.Context, s, owner int) (map[string]bool, error) {
 		named := map[string]bool{}
 		return named, n.local(s).Hosts(func(host string, loaded bool) {
@@ -116,6 +123,7 @@ func (f *refills) pass(s int, l *shard.Leader, recovered cluster.Recovered) {
 	var unlisted []string
 	for _, step := range []func() error{
 		func() error { return f.regain(ctx, s) },
+		func() error { return f.lostTracks(ctx, l) },
 		func() (err error) {
 			unlisted, err = f.relist(ctx, s, fmt.Sprint(s, recovered.At), refill)
 			return err

@@ -106,7 +106,7 @@ func Apply(v store.View, w *store.Writes, b Batch, now time.Time, format int) (f
 	if err != nil || b.After != 0 && (place.Run != b.Place.Run || place.Seq < b.After) {
 		return false, err
 	}
-	if place.Cut && place.Run == (Run{}) && b.Place.HeardAt != 0 { // The follower has yet to hear that an unerased account needs the listing.
+	if place.Cut && place.Run == (Run{}) && !b.Place.Cut { // The follower has yet to hear that an unerased account needs the listing.
 		return false, nil
 	} else if b.ToAll {
 		if startsOver, err := regainDropped(v, w, b, place, format); startsOver || err != nil {
