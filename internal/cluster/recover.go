@@ -115,10 +115,9 @@ func (r *recovery) apply(l *layout) {
 }
 
 // BeginRecovery removes the lost nodes and closes the shards that are to be forked. If need be it first forks the membership group.
-func (c *Cluster) BeginRecovery(ctx context.Context, plan *RecoveryPlan) error {
+func (c *Cluster) BeginRecovery(ctx context.Context, plan *RecoveryPlan, date time.Time) error {
 	p := plan.picture
-	now := time.Now().UnixMicro()
-	r := &recovery{max(uint64(now), plan.highest+forkStep), now, plan.lost, slices.Clone(plan.Forks), nil}
+	r := &recovery{max(uint64(time.Now().UnixMicro()), plan.highest+forkStep), date.UnixMicro(), plan.lost, slices.Clone(plan.Forks), nil}
 	for i, f := range r.Forks {
 		if f.HasCopy && slices.Min(p.newestVersions()) >= version.Sixth {
 			r.Witnesses = append(r.Witnesses, f.Shard)

@@ -48,7 +48,7 @@ func (p logPositions) woundBack(shard int) (at time.Time, ago time.Duration) {
 	}
 	if r := p.cluster.Recovered(shard); r.At != 0 {
 		at = time.UnixMicro(r.Date)
-		ago = time.Since(at)
+		ago = p.env.Wall.Now().Sub(at)
 	}
 	return at, ago
 }

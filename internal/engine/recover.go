@@ -117,7 +117,7 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 		return report, err
 	}
 	n.cfg.Logger.Warn("giving up nodes, and recovering their shards", "lost", report.Lost, "from_copy", report.FromCopy, "from_backup", report.FromBackup, "from_hosts", report.FromHosts)
-	if err := n.cluster.BeginRecovery(ctx, plan); err != nil {
+	if err := n.cluster.BeginRecovery(ctx, plan, n.recoveryDate()); err != nil {
 		return report, err
 	} else if err := n.backups.Fork(ctx, plan.Forks, from); err != nil {
 		return report, err
@@ -127,6 +127,18 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 	}
 	n.introduce() // A copy may lack some repos of --dids.
 	return report, nil
+}
+
+// recoveryDate is the one that the servers agree on, as the labels' places have it. But the positions in the apps' logs
+// go by it too, so it is not put back to before the last restore or recovery.
+func (n *Node) recoveryDate() time.Time {
+	date, positions := n.env.Wall.Agreed(), logPositions{n, time.Now}
+	for s := range n.Shards() {
+		if last, _ := positions.woundBack(s); last.After(date) {
+			return n.env.Wall.Now()
+		}
+	}
+	return date
 }
 
 // backupFor returns nil if none is needed. It marks the forks whose copies the backup supersedes as having none.

@@ -31,7 +31,7 @@ func TestAStreamThatHasAgedOutWhollyIsSoonMadeUpFor(t *testing.T) {
 	inAWorld(t, 1, func(t *testing.T, w *world) {
 		w.cutPower(0)
 		want := w.sendMany("old", 5)
-		w.Behave(habits{Lists: true, Oldest: 6})
+		w.Behave(habits{Lists: true, Oldest: 5})
 		w.start(0, nil)
 		require.Eventually(t, func() bool { return w.status("loaded").Bool() }, time.Minute, time.Second)
 		require.ElementsMatch(t, want, w.query("*"))

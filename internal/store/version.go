@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/internal/pack"
 	"github.com/larkfeed/atmirror/internal/version"
@@ -28,6 +29,16 @@ func (s Shard) VersionIn(batch []byte) int {
 			needed = max(needed, version.Sixth)
 		} else if kind == pebble.InternalKeyKindSet && (bytes.HasPrefix(k, s.Key(kv.TagOrder)) || bytes.HasPrefix(k, s.Key(kv.TagSeal))) {
 			needed = max(needed, version.Sixth)
+		} else if kind == pebble.InternalKeyKindSet && bytes.HasPrefix(k, s.Key(kv.TagState)) && isSixthState(value) {
+			needed = max(needed, version.Sixth)
 		}
 	}
+}
+
+func isSixthState(value []byte) bool {
+	var s actor.State
+	err := DecodeState(value, &s)
+	fitted := s
+	fitted.FitVersion5()
+	return err == nil && fitted != s
 }
