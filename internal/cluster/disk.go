@@ -43,17 +43,17 @@ type nodeFile struct {
 func (file *nodeFile) checksum() uint32 {
 	l := file.Layout
 	if l != nil && l.required() < version.Sixth { // An older program may yet open the file, and sums only the fields that it knows.
-		l = l.withoutWitnesses()
+		l = l.asInVersion5()
 	}
 	text, _ := json.Marshal(nodeFile{Node: file.Node, Founding: file.Founding, Layout: l}) // Its types cannot fail.
 	return crc32.ChecksumIEEE(text)
 }
 
-func (l *layout) withoutWitnesses() *layout {
+func (l *layout) asInVersion5() *layout {
 	older := *l
-	older.Recovered = map[int]Recovered{}
+	older.Present, older.Recovered = "", map[int]Recovered{}
 	for shard, r := range l.Recovered {
-		r.Witness = false
+		r.Witness, r.Accepted = false, false
 		older.Recovered[shard] = r
 	}
 	return &older
