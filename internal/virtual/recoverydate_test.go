@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -9,6 +10,24 @@ import (
 	"github.com/larkfeed/atmirror/internal/labels"
 	"github.com/larkfeed/atmirror/internal/labels/labelstest"
 )
+
+// serveOnlyTheDate replaces the relay and the directory. A bubble has one clock, so theirs differ from it instead of the nodes'.
+func (a *archived) serveOnlyTheDate(nodesAhead func() time.Duration) {
+	outside := a.net.Process(worldMachine)
+	a.t.Cleanup(outside.End)
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Date", time.Now().Add(-nodesAhead()).UTC().Format(http.TimeFormat))
+		w.WriteHeader(http.StatusNotFound)
+	})}
+	a.t.Cleanup(func() { server.Close() })
+	start := func() string {
+		socket, err := outside.Listen("127.0.0.1:0")
+		require.NoError(a.t, err)
+		go func() { _ = server.Serve(socket) }() // It ends at Close.
+		return "http://" + socket.Addr().String()
+	}
+	a.cfg.Relays, a.cfg.PLC, a.cfg.Chosen = []string{start()}, start(), true
+}
 
 func TestARecoveryOnWrongClocksWaitsForItsLabelsAndNoLonger(t *testing.T) {
 	playSeeds(t, "TestRecoveryDateChild", 2)
@@ -20,7 +39,7 @@ func TestRecoveryDateChild(t *testing.T) {
 		a.t.Cleanup(outside.End)
 		labeler, skew := labelstest.Start(a.t, outside), pick(*from%2 == 0, time.Hour, -time.Hour)
 		a.cfg.Replicas, a.cfg.Shards, a.cfg.Labelers = 1, 3, []string{labeler.DID}
-		a.cfg.Clock = func() time.Time { return time.Now().Add(skew) }
+		a.serveOnlyTheDate(func() time.Duration { return skew })
 		a.found("")
 		served := func() int {
 			found, err := a.nodes[0].FindLabels(a.ctx, labels.Query{Starts: []string{""}, Limit: 100})
