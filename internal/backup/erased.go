@@ -82,5 +82,6 @@ func (s *Source) heldUntil(ctx context.Context, shard int, req remainsRequest) (
 	} else if last > slices.Max(append(ids, "")) { // It is unfinished, and may begin a chain.
 		lastBegins = last.Time().Add(s.schedule.wholeEvery())
 	}
-	return time.Now().Add(max(0, time.Until(lastBegins.Add(s.schedule.Keep))) + s.schedule.Every).UTC().Truncate(time.Second), nil
+	now := s.date()
+	return now.Add(max(0, lastBegins.Add(s.schedule.Keep).Sub(now)) + s.schedule.Every).UTC().Truncate(time.Second), nil
 }

@@ -101,7 +101,9 @@ func (s *Source) save(ctx context.Context, _ int, req saveRequest) (saved Saved,
 	m, err := newestOf(ctx, a)
 	if err != nil {
 		return saved, err
-	} else if req.Order == "" || m.Order != req.Order {
+	}
+	previous := m.Began
+	if req.Order == "" || m.Order != req.Order {
 		if m, err = s.uploadAll(ctx, a, m, req); err != nil {
 			return saved, err
 		} else if err := lead.Confirm(ctx); err != nil {
@@ -116,7 +118,7 @@ func (s *Source) save(ctx context.Context, _ int, req saveRequest) (saved Saved,
 	s.log.Info("backed up", "to", saved.Address, "bytes", saved.Bytes, "seconds", saved.Seconds)
 	var expired time.Time
 	if a.Address == s.schedule.To {
-		expired = time.Now().Add(-s.schedule.Keep)
+		expired = s.expiredBefore(previous)
 	}
 	if err = errors.Join(a.Conclude(ctx, m.ID), a.Sweep(ctx, m.ID, expired, m.ID)); !expired.IsZero() {
 		s.note(func(st *Status) { st.SweepError = textOf(err) })
@@ -147,7 +149,7 @@ func finishLast(ctx context.Context, a *archive.Archive, m *archive.Manifest) er
 
 // begin returns the backup that was interrupted, if that is the one asked for, and else a new one.
 func (s *Source) begin(ctx context.Context, a *archive.Archive, newest archive.ID, order string) (archive.Begun, error) {
-	now := time.Now().UTC()
+	now := s.date().UTC()
 	b, err := a.Begun(ctx)
 	if err != nil || b.Cluster == s.cluster.ID() && b.ID > newest && b.Order == order && (order != "" || now.Sub(b.Began).Abs() < resumeWithin) {
 		return b, err

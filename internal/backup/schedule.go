@@ -82,8 +82,10 @@ func (s *Source) Status() *Status {
 	var status Status
 	s.note(func(now *Status) { status = *now })
 	status.To, status.EverySeconds, status.KeepSeconds = s.schedule.To, s.schedule.Every.Seconds(), s.schedule.Keep.Seconds()
-	if since := cmp.Or(status.began, status.claimed); !since.IsZero() {
-		status.AgeSeconds = time.Since(since).Seconds()
+	if !status.began.IsZero() {
+		status.AgeSeconds = s.date().Sub(status.began).Seconds()
+	} else if !status.claimed.IsZero() {
+		status.AgeSeconds = time.Since(status.claimed).Seconds()
 	}
 	return &status
 }
@@ -138,6 +140,9 @@ func textOf(err error) string {
 
 // backUpIfDue returns when to look again.
 func (s *Source) backUpIfDue(ctx context.Context) (time.Duration, error) {
+	if s.awaitsDate() {
+		return time.Second, nil
+	}
 	a, err := s.archive(ctx, s.schedule.To)
 	if err != nil {
 		return 0, err
@@ -147,7 +152,7 @@ func (s *Source) backUpIfDue(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	} else if newest.Cluster == s.cluster.ID() && newest.Loss == nil {
 		s.note(func(st *Status) { st.Newest, st.began = newest.ID, newest.Began })
-		if left := s.schedule.Every - time.Since(newest.Began).Abs(); left > 0 { // A clock that was ahead must not put backups off.
+		if left := s.schedule.Every - s.date().Sub(newest.Began).Abs(); left > 0 { // A clock that was ahead must not put backups off.
 			return min(left, lookEvery), s.conclude(ctx, a, newest.ID)
 		}
 	}

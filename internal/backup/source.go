@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/larkfeed/atmirror/internal/backup/archive"
+	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -75,6 +76,7 @@ type Source struct {
 	leaders Leaders
 	apps    []string
 	log     *slog.Logger
+	wall    *clock.Wall
 
 	acked     *rpc.Method[struct{}, uint64]
 	dump      *rpc.Stream[dumpRequest]
@@ -107,8 +109,8 @@ type dumpRequest struct {
 }
 
 // Register must be called on every node, before its cluster starts.
-func Register(c *cluster.Cluster, leaders Leaders, apps []string, schedule Schedule, log *slog.Logger) *Source {
-	s := &Source{cluster: c, leaders: leaders, apps: apps, log: log, schedule: schedule.withDefaults()}
+func Register(c *cluster.Cluster, leaders Leaders, apps []string, schedule Schedule, wall *clock.Wall, log *slog.Logger) *Source {
+	s := &Source{cluster: c, leaders: leaders, apps: apps, log: log, wall: wall, schedule: schedule.withDefaults()}
 	s.oneBackup, s.uploadTurns = semaphore.NewWeighted(1), semaphore.NewWeighted(shardsAtOnce)
 	s.acked = rpc.Register(c.Calls(), "backup.acked", rpc.Leader, func(ctx context.Context, shard int, _ struct{}) (uint64, error) {
 		return leaders.Acked(ctx, shard)

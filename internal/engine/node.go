@@ -274,7 +274,7 @@ func (n *Node) wire() {
 	member.Borrowed = func() uint64 { return n.brake.Borrowed() + n.merger.Borrowed() }
 	n.cluster = cluster.New(member)
 	env.ActiveVersion = n.cluster.ActiveVersion
-	n.backups = backup.Register(n.cluster, backupLeaders{n}, cfg.appsAt(version.Newest), cfg.Backups, cfg.Logger)
+	n.backups = backup.Register(n.cluster, backupLeaders{n}, cfg.appsAt(version.Newest), cfg.Backups, &env.Wall, cfg.Logger)
 	trusted := []string{cfg.PLC, cmp.Or(cfg.PLCExport, cfg.PLC)}
 	if env.Seed != "" {
 		trusted = append(trusted, env.Seed)
