@@ -9,4 +9,4 @@
 | Take an earlier one if the latest has lost the apps' rows, and has no more repos | Built first. An independent, model-run test broke it: for one bad block, it gave up 20 erasures, 20 hidings and 15 tracked accounts, with no warning. A count of repos says nothing of orders. |
 | **Take the latest, unless it is damaged and no repo has changed since a sounder one** (kept) | The size of the change log shows that. The two headers are read only if the latest is damaged. |
 
-**Left.** A repo that no readable row names is not filled in, since it may have been purged. Nothing is after a change of scope or collections. A filled repo is at the backup's revision until its host has been asked.
+**Left.** A repo that no readable row names is not filled in, since it may have been purged. Nothing is after a change of scope or collections. Nor is a repo that the log shows to have changed. If the log has lost that change, the repo is as in the backup until its host has been asked.

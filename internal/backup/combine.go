@@ -12,14 +12,14 @@ import (
 type Combination struct {
 	info Info
 	from []*Chain // by shard
-	// fillers has, for a shard with holes, the next best.
-	fillers map[int]*Chain
+	// fillers has, for a shard with holes, the others, the best first.
+	fillers map[int][]*Chain
 }
 
 // Combine takes each shard from the backup that has the most of it.
 func Combine(chains []*Chain) (*Combination, error) {
 	first := chains[0].newest()
-	c := &Combination{info: first.Info, from: make([]*Chain, first.Shards), fillers: map[int]*Chain{}}
+	c := &Combination{info: first.Info, from: make([]*Chain, first.Shards), fillers: map[int][]*Chain{}}
 	c.info.Base, c.info.Loss, c.info.Short, c.info.ShardsBegan = nil, Loss{}, nil, nil
 	for _, chain := range chains {
 		f := chain.newest()
@@ -50,7 +50,7 @@ func Combine(chains []*Chain) (*Combination, error) {
 			return nil, fmt.Errorf("shard %d: %w", shard, err)
 		}
 		if others := slices.DeleteFunc(slices.Clone(chains), func(chain *Chain) bool { return chain == best }); len(others) > 0 && grades[best].mayHaveHoles() {
-			c.fillers[shard] = slices.MinFunc(others, func(a, b *Chain) int { return grades[a].compare(grades[b]) })
+			c.fillers[shard] = slices.SortedStableFunc(slices.Values(others), func(a, b *Chain) int { return grades[a].compare(grades[b]) })
 		}
 		f := best.newest()
 		c.from[shard], c.info.ShardsBegan = best, append(c.info.ShardsBegan, f.Began)
@@ -78,7 +78,7 @@ func (c *Combination) WriteWhole(w io.Writer) error {
 		dumps, err := chain.dumps(shard)
 		if err == nil {
 			rows := wholeRows(dumps)
-			if filler := c.fillers[shard]; filler != nil {
+			for _, filler := range c.fillers[shard] {
 				rows = filled(shard, rows, filler.rowsOf(shard))
 			}
 			err = out.shard(func() error { return dumps[len(dumps)-1].Rewrite(out, rows) })

@@ -139,6 +139,11 @@ func (e *Entry) Rev() atp.Rev { return e.part.Rev }
 // Hides reports whether the entry leaves its repo hidden or purged.
 func (e *Entry) Hides() bool { return e.form != formNotice && !e.part.Active }
 
+// Status is the repo's after the entry, if the entry tells. It is "active" for none.
+func (e *Entry) Status() (status string, tells bool) {
+	return e.part.StatusName(), e.form != formNotice
+}
+
 // Size is about how much of its row the entry holds on to.
 func (e *Entry) Size() int { return len(e.part.ops) }
 

@@ -18,13 +18,16 @@ import (
 type Batches = func(put func(batch []byte) error) error
 
 // Fill passes a salvage on, and gives the repos that begin again in it their copies from another backup, which it reads twice.
-// It leaves out a repo that the salvage cannot name, since that may have been purged. See journal/the-fullest-copy.md.
+// It leaves out a repo that the salvage cannot name, since that may have been purged,
+// and one that it knows to have changed or become inactive since. See journal/the-fullest-copy.md.
 func Fill(shard store.Shard, salvage, other Batches, put func([]byte) error) error {
 	lost, used := map[string]*actor.State{}, roaring64.New()
 	var header store.Header
 	read := readingStates(shard, &header, func(did string, s *actor.State) {
-		if used.Add(s.Copy); s.Copy == 0 && s.Tracked && !s.Removed() {
+		if used.Add(s.Copy); s.Copy == 0 && s.Tracked && !s.Removed() && !s.Check {
 			lost[did] = s
+		} else {
+			delete(lost, did) // Another backup has filled it.
 		}
 	})
 	return salvage(func(batch []byte) error {
@@ -41,7 +44,7 @@ func fillLost(shard store.Shard, header store.Header, lost map[string]*actor.Sta
 	var then store.Header
 	found := map[string]*actor.State{}
 	err := other(readingStates(shard, &then, func(did string, s *actor.State) {
-		if now := lost[did]; now != nil && now.ID != s.ID && s.Loaded() && !s.Removed() && s.Copy <= header.LastID && used.CheckedAdd(s.Copy) {
+		if now := lost[did]; now != nil && now.ID != s.ID && s.Rev >= now.Rev && s.Loaded() && !s.Removed() && s.Copy <= header.LastID && used.CheckedAdd(s.Copy) {
 			found[did] = s
 		}
 	}))

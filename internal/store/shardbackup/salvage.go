@@ -148,28 +148,40 @@ func (w *salvager) writeRepos(ctx context.Context) {
 	}
 	forgotten, err := forgottenRepos(w.v, &w.Survey)
 	w.out.Fail(err)
-	revs, err := loggedRevs(ctx, w.v, forgotten)
+	words, err := lastLogged(ctx, w.v, forgotten)
 	w.out.Fail(err)
 	for _, did := range slices.Sorted(maps.Keys(forgotten)) {
-		w.beginAgain(did, forgotten[did], revs[did])
+		w.beginAgain(did, forgotten[did], words[did])
 	}
 }
 
-// loggedRevs returns the last revisions of some repos that can be read in the change log.
-func loggedRevs(ctx context.Context, v store.View, repos map[string][]store.Exclusion) (map[string]atp.Rev, error) {
-	revs := map[string]atp.Rev{}
+// logged is the change log's last word on a repo.
+type logged struct {
+	rev atp.Rev
+	// inactive is set if its host or a relay had hidden it.
+	inactive bool
+}
+
+// lastLogged returns what can be read of that for some repos.
+func lastLogged(ctx context.Context, v store.View, repos map[string][]store.Exclusion) (map[string]logged, error) {
+	words := map[string]logged{}
 	if len(repos) == 0 {
-		return revs, nil
+		return words, nil
 	}
 	_, err := scanAround(v, v.Shard.Key(kv.TagChange), func(position, row []byte) error {
 		if e, err := changelog.DecodeEntry(binary.BigEndian.Uint64(position), row); err == nil {
-			if _, wanted := repos[e.DID()]; wanted && e.Rev() != 0 {
-				revs[strings.Clone(e.DID())] = e.Rev()
+			if _, wanted := repos[e.DID()]; wanted {
+				last := words[e.DID()]
+				if status, tells := e.Status(); tells && status != actor.Blocked {
+					last.inactive = e.Hides()
+				}
+				last.rev = cmp.Or(e.Rev(), last.rev)
+				words[strings.Clone(e.DID())] = last
 			}
 		}
 		return ctx.Err()
 	})
-	return revs, err
+	return words, err
 }
 
 // keepRange takes no step past the last DID, since that would read the damage.
@@ -217,8 +229,9 @@ func (w *salvager) copyAll(ctx context.Context, prefix kv.Key, mayBeDamaged bool
 	return true
 }
 
-// beginAgain writes a repo as if the mirror had only had the operator's orders about it. It takes no export from before rev.
-func (w *salvager) beginAgain(did string, lists []store.Exclusion, rev atp.Rev) {
+// beginAgain writes a repo as if the mirror had only had the operator's orders about it. It takes no export from before the logged
+// revision, and the status of one that was inactive is checked.
+func (w *salvager) beginAgain(did string, lists []store.Exclusion, last logged) {
 	r := &actor.Repo{State: store.NewState(), DID: did}
 	w.header.LastRepo++
 	r.ID = w.header.LastRepo
@@ -229,7 +242,7 @@ func (w *salvager) beginAgain(did string, lists []store.Exclusion, rev atp.Rev) 
 		r.Untrack()
 	default:
 		r.Track(actor.World{Now: max(w.header.Clock, actor.At(w.Now)), Chosen: w.header.Scope == store.ChosenRepos})
-		r.Rev = rev
+		r.Rev, r.Check = last.rev, last.inactive
 	}
 	r.Hide(slices.Contains(lists, store.Hidden))
 	w.putState(r)
