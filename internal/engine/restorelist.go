@@ -73,7 +73,7 @@ func (l *restoreList) checkAge(ctx context.Context, loaded settings.Loaded) erro
 	if err != nil || slices.ContainsFunc(l.given.Orders, func(o orders.Order) bool { return o.Place >= last }) {
 		return err
 	}
-	return fmt.Errorf("the list is older than the backup, which has an order of %s, and %w", last, l.unanswered)
+	return fmt.Errorf("the list is older than the backup, which has an exclusion of %s, and %w; if there is no later list, give both", last, l.unanswered)
 }
 
 // check judges the given lines that have no place, by the kept orders and those that inBackup returns.

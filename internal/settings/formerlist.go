@@ -38,7 +38,7 @@ func (s *Service) takeOwnList(ctx context.Context, why occasion) error {
 	if err := s.excludeOnce(ctx, list, why); err != nil {
 		return err
 	}
-	if list.Orders = nil; digestOf(list, "") != digestOf(s.formerList(), "") && !s.cfg.Cluster.Replicas().Health().DiskFull {
+	if list = query.Exclusions(orders.List(list).OnlyExclusions()); digestOf(list, "") != digestOf(s.formerList(), "") && !s.cfg.Cluster.Replicas().Health().DiskFull {
 		if err := replica.WriteJSON(s.cfg.FS, s.cfg.Dir, formerListFile, formerList{s.cfg.Cluster.ID(), list}); err != nil {
 			s.cfg.Logger.Warn("the node cannot keep a copy of its list of exclusions", "err", err)
 		}
@@ -55,7 +55,7 @@ func (s *Service) withoutFormerLines(ctx context.Context, list query.Exclusions)
 	var err, formerErr error
 	list.BlockedHosts, err = s.cfg.HostNames(list.BlockedHosts)
 	former.BlockedHosts, formerErr = s.cfg.HostNames(former.BlockedHosts)
-	lines, known := orders.List(former).Lines(orders.Earliest), orders.Set{}
+	lines, known := append(orders.List(former).Lines(orders.Earliest), former.Orders...), orders.Set{}
 	if err = errors.Join(err, formerErr); err == nil && s.PlacesOrders() {
 		known, err = s.Known(ctx, lines)
 	}
@@ -68,5 +68,8 @@ func (s *Service) withoutFormerLines(ctx context.Context, list query.Exclusions)
 	}
 	list.Erased, list.Untracked = keep(orders.Erased, list.Erased), keep(orders.Untracked, list.Untracked)
 	list.Blocked, list.BlockedHosts = keep(orders.Blocked, list.Blocked), keep(orders.Blocked, list.BlockedHosts)
+	list.Orders = slices.DeleteFunc(slices.Clone(list.Orders), func(o orders.Order) bool {
+		return o.Status.Excludes() && o.Place != orders.Unplaced && o.Place <= taken[o.Key()].Place
+	})
 	return list, err
 }

@@ -37,14 +37,16 @@ func RegisterLoaded(c *cluster.Cluster, db *pebble.DB) Loaded {
 				return 0, err
 			}
 			for _, o := range all {
-				last = max(last, o.Place)
+				if o.Status.Excludes() {
+					last = max(last, o.Place)
+				}
 			}
 		}
 		return last, nil
 	})}
 }
 
-// LastPlace returns that of the latest order.
+// LastPlace returns that of the latest exclusion.
 func (l Loaded) LastPlace(ctx context.Context) (last orders.Place, err error) {
 	for _, result := range l.last.CallNodes(ctx, none{}) {
 		last, err = max(last, result.Resp), cmp.Or(err, result.Err)
