@@ -11,7 +11,7 @@ import (
 )
 
 func TestABackupFillsOnlyTheReposThatHaveNotChangedSince(t *testing.T) {
-	for _, since := range []string{"nothing", "blocked", "commit", "deactivated"} {
+	for _, since := range []string{"nothing", "blocked", "host blocked", "commit", "deactivated"} {
 		t.Run(since, func(t *testing.T) {
 			w, ctx := newWorld(t, sized(32, 12, 5), quiet, oneShard), t.Context()
 			w.converge()
@@ -22,6 +22,9 @@ func TestABackupFillsOnlyTheReposThatHaveNotChangedSince(t *testing.T) {
 			switch since {
 			case "blocked":
 				require.NoError(t, w.node.Hide(ctx, []string{did}))
+			case "host blocked":
+				require.NoError(t, w.node.HideHosts(ctx, []string{w.storedState(did).Host}, true))
+				w.awaitState(0, func(s actor.State) bool { return !s.Active() && !s.TellStatus })
 			case "commit":
 				w.commitTo(w.repos()[0])
 				w.converge(w.repos()[0])
@@ -37,8 +40,11 @@ func TestABackupFillsOnlyTheReposThatHaveNotChangedSince(t *testing.T) {
 			state, err := store.View{Reader: db}.State(did)
 			require.NoError(t, err)
 			require.NoError(t, db.Close())
-			require.Equal(t, since == "nothing" || since == "blocked", state.Loaded())
+			require.Equal(t, since != "commit" && since != "deactivated", state.Loaded())
 			require.Equal(t, since == "nothing", state.Served())
+			if since == "host blocked" {
+				return
+			}
 
 			w.start(func(c *Config) { c.Dir = restored.Dir })
 			if since == "deactivated" {

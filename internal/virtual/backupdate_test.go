@@ -16,10 +16,10 @@ func TestAFastClockExpiresNoBackups(t *testing.T) {
 
 func TestBackupDateChild(t *testing.T) {
 	withBucket(t, func(a *archived) {
-		const jump = 3 * time.Hour
+		const jump = 20 * time.Minute
 		var ahead atomic.Int64
 		a.serveOnlyTheDate(func() time.Duration { return time.Duration(ahead.Load()) })
-		a.size, a.cfg.Backups.To, a.cfg.Backups.Every, a.cfg.Backups.Keep = 1, folder, time.Hour, 2*time.Hour
+		a.size, a.cfg.Backups.To, a.cfg.Backups.Every, a.cfg.Backups.Keep = 1, folder, 10*time.Minute, 15*time.Minute
 		a.found("")
 		time.Sleep(time.Minute)
 		a.save()

@@ -56,6 +56,9 @@ func fillLost(shard store.Shard, header store.Header, lost map[string]*actor.Sta
 		now, r := lost[did], &actor.Repo{DID: did, State: *found[did]}
 		r.ID, r.Inbox, r.InboxBytes = now.ID, 0, 0
 		r.Hide(now.Hidden)
+		if r.HideHost(r.HostHidden || now.HostHidden); r.Hidden || r.HostHidden {
+			r.Settle(actor.World{Now: header.Clock, Chosen: header.Scope == store.ChosenRepos})
+		}
 		r.ListingUnreliable()
 		if r.InLog.Load != 0 {
 			out.PutLoad(store.Load{Number: r.InLog.Load, DID: did, Returned: true})

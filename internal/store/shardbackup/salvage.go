@@ -158,8 +158,8 @@ func (w *salvager) writeRepos(ctx context.Context) {
 // logged is the change log's last word on a repo.
 type logged struct {
 	rev atp.Rev
-	// inactive is set if its host or a relay had hidden it.
-	inactive bool
+	// inactive is set if its host or a relay had hidden it, and blocked if the operator had.
+	inactive, blocked bool
 }
 
 // lastLogged returns what can be read of that for some repos.
@@ -172,8 +172,9 @@ func lastLogged(ctx context.Context, v store.View, repos map[string][]store.Excl
 		if e, err := changelog.DecodeEntry(binary.BigEndian.Uint64(position), row); err == nil {
 			if _, wanted := repos[e.DID()]; wanted {
 				last := words[e.DID()]
-				if status, tells := e.Status(); tells && status != actor.Blocked {
-					last.inactive = e.Hides()
+				if status, tells := e.Status(); tells {
+					last.blocked = status == actor.Blocked
+					last.inactive = e.Hides() && (last.inactive || !last.blocked)
 				}
 				last.rev = cmp.Or(e.Rev(), last.rev)
 				words[strings.Clone(e.DID())] = last
@@ -243,6 +244,7 @@ func (w *salvager) beginAgain(did string, lists []store.Exclusion, last logged) 
 	default:
 		r.Track(actor.World{Now: max(w.header.Clock, actor.At(w.Now)), Chosen: w.header.Scope == store.ChosenRepos})
 		r.Rev, r.Check = last.rev, last.inactive
+		r.HostHidden = last.blocked && !slices.Contains(lists, store.Hidden) // Its first event decides that anew.
 	}
 	r.Hide(slices.Contains(lists, store.Hidden))
 	w.putState(r)
