@@ -366,6 +366,9 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 			wg.Go(func() { n.hostStreams.Own(l.Context(), s, l) })
 		}
 		wg.Go(func() { n.refills.await(s, l) })
+		wg.Go(func() {
+			l.PlaceEarlyTracks(func() { _ = n.backups.SaveOrders(l.Context(), s) }) // The schedule tries again each minute.
+		})
 		if s == 0 {
 			wg.Go(func() { n.promoteApps(l.Context()) })
 			wg.Go(func() { n.settings.Keep(l) })

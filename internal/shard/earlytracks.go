@@ -28,8 +28,17 @@ func (l *Leader) fitTracksPlaced() {
 	l.log.Note(func(h *store.Header) { h.TracksPlaced = l.Chosen() && (h.TracksPlaced || places && h.LastRepo == 0) })
 }
 
-// placeEarlyTracks gives an order to each repo that was chosen before the raise, or by a narrowing, so that lists have it too.
-func (l *Leader) placeEarlyTracks() error {
+// PlaceEarlyTracks gives an order to each repo that was chosen before the raise, or by a narrowing, so that lists have it too.
+// It calls upload once they are written.
+func (l *Leader) PlaceEarlyTracks(upload func()) {
+	select {
+	case <-l.running:
+		l.spawn(func() error { return l.placeEarlyTracks(upload) })
+	case <-l.ctx.Done():
+	}
+}
+
+func (l *Leader) placeEarlyTracks(upload func()) error {
 	if !l.Chosen() {
 		return nil
 	}
@@ -47,6 +56,7 @@ func (l *Leader) placeEarlyTracks() error {
 	} else if done, err := l.scanEarlyTracks(); !done {
 		return err
 	}
+	upload()
 	return l.log.Commit(l.ctx, func(e *entry.Entry) { e.Header.TracksPlaced = true })
 }
 

@@ -180,7 +180,6 @@ func (l *Leader) start() error {
 	l.spawn(l.countUnkept)
 	l.spawn(l.indexTroubled)
 	l.spawn(l.tendDamaged)
-	l.spawn(l.placeEarlyTracks)
 	l.spawn(l.hideBanned)
 	l.spawn(l.endVoidTakedowns)
 	l.spawn(l.watchSeed)

@@ -42,7 +42,6 @@ func TestOldTracksChild(t *testing.T) {
 		}
 		exported, err := a.nodes[0].Orders(a.ctx, "", 1000)
 		require.NoError(t, err)
-		time.Sleep(2 * time.Minute)
 
 		order := a.loseShardOf(repos[0], a.cfg.Backups.To)
 		if !story.scheduled {

@@ -4,7 +4,7 @@
 
 **Cause.** Lists and the schedule's folder carry the rows of orders, and a track before version 6 left none. Nor did a narrowing, for the repos that it keeps.
 
-**Fix.** After the raise or a narrowing, each shard gives those repos an `added` row, and notes that in its header. An export waits for that. The row has the earliest place, so a shard that has gone back cannot undo an `untrack` with it.
+**Fix.** After the raise or a narrowing, each shard gives those repos an `added` row, uploads those, and notes that in its header. An export waits for that. The row has the earliest place, so a shard that has gone back cannot undo an `untrack` with it.
 
 **Cost.** One scan of a chosen mirror's states, and a row and a line of the export for each repo.
 
