@@ -39,7 +39,7 @@ func Combine(chains []*Chain) (*Combination, error) {
 			}
 			grades[chain] = f.Loss.grade(shard, dump.Applied())
 		}
-		best, err := fullest(chains, func(chain *Chain) grade { return grades[chain] }, func(chain *Chain) (store.Header, error) {
+		best, losesOrders, err := fullest(chains, func(chain *Chain) grade { return grades[chain] }, func(chain *Chain) (store.Header, error) {
 			dumps, err := chain.dumps(shard)
 			if err != nil {
 				return store.Header{}, err
@@ -54,7 +54,7 @@ func Combine(chains []*Chain) (*Combination, error) {
 		}
 		f := best.newest()
 		c.from[shard], c.info.ShardsBegan = best, append(c.info.ShardsBegan, f.Began)
-		if c.info.Loss.takeShard(shard, &f.Loss); slices.Contains(f.Short, shard) {
+		if c.info.Loss.takeShard(shard, &f.Loss, losesOrders); slices.Contains(f.Short, shard) {
 			c.info.Short = append(c.info.Short, shard)
 		}
 	}

@@ -46,24 +46,37 @@ func (g grade) compare(other grade) int {
 // mayBeat reports whether [fullest] could prefer it to another.
 func (g grade) mayBeat(other grade) bool { return g.compare(other) < 0 || g.lacksLessThan(other) }
 
-// fullest returns the latest copy, unless that is damaged and no repo has changed since a sounder one. It reads headers only then.
-func fullest[T any](copies []T, gradeOf func(T) grade, headerOf func(T) (store.Header, error)) (T, error) {
+// fullest returns the latest copy, unless that is damaged and no repo has changed since a sounder one, or it has lost many of
+// another's repos. It reads headers only then. losesOrders says that a later copy was passed over, whose orders may differ.
+func fullest[T any](copies []T, gradeOf func(T) grade, headerOf func(T) (store.Header, error)) (best T, losesOrders bool, _ error) {
 	copies = slices.SortedStableFunc(slices.Values(copies), func(a, b T) int { return gradeOf(a).compare(gradeOf(b)) })
-	best := copies[0]
+	best = copies[0]
 	for _, earlier := range copies[1:] {
-		if !gradeOf(earlier).lacksLessThan(gradeOf(best)) {
+		sounder, holes := gradeOf(earlier).lacksLessThan(gradeOf(best)), gradeOf(best).mayHaveHoles() && !gradeOf(earlier).empty
+		if !sounder && !holes {
 			continue
 		}
 		then, err := headerOf(earlier)
 		now, nowErr := headerOf(best)
 		if err = errors.Join(err, nowErr); err != nil {
-			return best, err
+			return best, false, err
 		}
-		if sameRepos(&then, &now) {
+		if sounder && sameRepos(&then, &now) {
 			best = earlier
+		} else if holes && lacksMany(&then, &now) {
+			best, losesOrders = earlier, true
 		}
 	}
-	return best, nil
+	return best, losesOrders, nil
+}
+
+// lacksMany reports whether a copy names a tenth fewer repos than an earlier one has loaded. No fill can bring those back.
+func lacksMany(then, now *store.Header) bool {
+	var named int64
+	for _, count := range now.Repos[store.Waiting:] {
+		named += count
+	}
+	return 10*named < 9*(then.Repos[store.InSync]+then.Repos[store.Behind]+then.Repos[store.Parked])
 }
 
 // sameRepos reports whether no repo has changed or been added between two copies, and no setting or order.

@@ -86,8 +86,10 @@ func (l Loss) withoutShards() Loss {
 }
 
 // takeShard copies what another says of a shard.
-func (l *Loss) takeShard(shard int, from *Loss) {
-	l.addShard(shard, from.grade(shard, 0), slices.Contains(from.Behind, shard))
+func (l *Loss) takeShard(shard int, from *Loss, losesOrders bool) {
+	g := from.grade(shard, 0)
+	g.losesExclusions = g.losesExclusions || losesOrders
+	l.addShard(shard, g, slices.Contains(from.Behind, shard))
 }
 
 func named[T any](list []T, more ...T) []T {

@@ -146,14 +146,14 @@ func (o offer) addTo(ctx context.Context, a *archive.Archive, others []offer) (o
 		if len(having) == 0 {
 			return sum, errors.New("the backup that the salvage was to add to is no longer the newest")
 		}
-		best, err := fullest(having, func(o offer) grade { return o.grade(shard) }, func(o offer) (store.Header, error) {
+		best, losesOrders, err := fullest(having, func(o offer) grade { return o.grade(shard) }, func(o offer) (store.Header, error) {
 			return headerAmong(storedRows(ctx, a, shard, o.Shards[shard]), shard)
 		})
 		if err != nil {
 			return sum, fmt.Errorf("shard %d: %w", shard, err)
 		}
 		sum.Shards = append(sum.Shards, best.Shards[shard])
-		sum.loss.takeShard(shard, &best.loss)
+		sum.loss.takeShard(shard, &best.loss, losesOrders)
 	}
 	sum.Loss, _ = json.Marshal(sum.loss) // Its types cannot fail.
 	return sum, nil

@@ -156,7 +156,7 @@ func (cs *Consumers) resolve(u Update, c *consumer, o Opening, standing standing
 		from = afterRestore(log) // Another shard may yet refuse it, so its loss stands until it acks.
 	case standing != kept:
 		return from, refusal(log)
-	case from.isEmpty() && c.ack.At == 0 && c.Own == nil && c.ack.Position.Stale == 0:
+	case from.isEmpty() && c.ack.At == 0 && c.Own == nil && c.ack.Position.Stale == 0 && c.ack.Position.Log >= c.Began: // A salvage may have lost the ack.
 		if p := &c.ack.Position; !o.FromNow && p.Loads != 0 { // It has begun past the repos that were held.
 			p.Loads, p.Branch = 0, p.branchAt(log.Head)
 		}

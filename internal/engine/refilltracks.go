@@ -13,7 +13,7 @@ import (
 
 var errLostTracks = errors.New("the salvage has lost which accounts were tracked there, so answers carry the reason `loss` until you track all the mirror's accounts again")
 
-// lostTracks fails while a restored shard has no track from before the restore, and another has. No host can bring those back.
+// lostTracks fails while a restored shard has no track from before the restore, and another has, or the mirror is empty. No host can bring those back.
 // A list can, and a repeat of all tracks dates them anew.
 func (f *refills) lostTracks(ctx context.Context, l *shard.Leader) error {
 	c := f.n.cluster
@@ -23,8 +23,12 @@ func (f *refills) lostTracks(ctx context.Context, l *shard.Leader) error {
 		return err
 	}
 	have, err := f.tracked.CallAll(ctx, orders.Place(backup.DateOf(c.Rewound()).UnixMicro()))
-	if err != nil || have[l.ID()] || !slices.Contains(have, true) {
+	if err != nil || have[l.ID()] {
 		return err
+	} else if !slices.Contains(have, true) {
+		if repos, err := f.n.Progress(ctx); err != nil || repos.Known+repos.Pending > 0 || f.n.cfg.Signal != "" {
+			return err
+		}
 	}
 	f.warnings.Do(func() { f.n.cfg.Logger.Warn("a shard is not whole", "shard", l.ID(), "why", errLostTracks) })
 	return errLostTracks
