@@ -60,9 +60,9 @@ func (r *reading) compare(ctx context.Context) {
 			c.began = time.Now()
 		}
 		page, cursor, err := r.list(ctx, c.cursor)
-		// Once the empty frame is taken, the page has been.
-		if !r.passAside(ctx, page) || !r.passAside(ctx, frame{}) {
-			return
+		if !r.store(ctx, page) { // It moves no place, so a shard that has missed it would never ask.
+			pause = reportEvery
+			continue
 		} else if r.unjudged.Load() != nil { // The next connection reads this page again.
 			return
 		}
@@ -85,6 +85,16 @@ func (r *reading) compare(ctx context.Context) {
 		if c.cursor, c.pages, c.tries, c.began = "", 0, 0, (time.Time{}); !c.owed.Load() {
 			c.cut.Store(false)
 		}
+	}
+}
+
+// store reports whether all of a page's shards have taken it.
+func (r *reading) store(ctx context.Context, page frame) bool {
+	select {
+	case r.listed <- page:
+		return <-r.stored
+	case <-ctx.Done():
+		return false
 	}
 }
 

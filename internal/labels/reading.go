@@ -28,7 +28,10 @@ type reading struct {
 	// resumed is closed once the stream has proved to be the one that the place is in.
 	resumed chan struct{}
 	// aside brings labels from elsewhere than this connection, which say nothing of its place.
-	aside   chan frame
+	aside chan frame
+	// listed brings the pages of the listing, and stored answers each.
+	listed  chan frame
+	stored  chan bool
 	refused atomic.Bool
 	// unjudged is the place before a label that needs the former keys, which could not be fetched. Later labels
 	// are passed on, but the shards' place stays there, so that the next connection brings that label again.
@@ -43,6 +46,7 @@ type reading struct {
 	pending    map[int][]Received
 	count      int
 	bytes      int
+	reachedAll bool // the last batches
 	warn       rate.Sometimes
 }
 
@@ -56,6 +60,7 @@ func (f *Follower) read(ctx context.Context, src source, from Place, served bool
 	r := &reading{
 		Follower: f, source: src, began: f.Date(), whole: from.Seq == 0, at: from, sent: slices.Repeat([]int64{from.Seq}, f.Shards),
 		progress: progress{caughtUp: make(chan struct{}), seq: from.Seq, movedAt: f.movedAt}, resumed: make(chan struct{}), aside: make(chan frame),
+		listed: make(chan frame), stored: make(chan bool),
 		formerKeys: sync.OnceValues(func() (map[verify.Key]time.Time, error) { return f.FormerKeys(ctx, f.Labeler) }),
 		pending:    map[int][]Received{}, warn: rate.Sometimes{Interval: time.Minute},
 	}
@@ -167,6 +172,10 @@ func (r *reading) carry(ctx context.Context, frames <-chan frame) (err error) {
 			err = r.advance(f)
 		case f := <-r.aside:
 			r.take(f)
+		case f := <-r.listed:
+			r.take(f)
+			err = r.send(ctx, false)
+			r.stored <- err == nil && r.reachedAll
 		case <-caughtUp:
 			caughtUp, err = nil, r.send(ctx, true)
 		case <-due:
@@ -285,7 +294,9 @@ func (r *reading) send(ctx context.Context, toAll bool) error {
 		}
 	}
 	r.pending, r.count, r.bytes = map[int][]Received{}, 0, 0
+	shards := len(batches)
 	followed, err := r.Send(ctx, batches)
+	r.reachedAll = len(followed) >= shards
 	for _, follows := range followed {
 		if !follows {
 			return errShardLacks
