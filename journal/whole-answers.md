@@ -26,5 +26,5 @@ None of the rejected ones was built, and the cost of the chosen one has not been
 ## What it leaves
 
 - Below cluster version 6, a return to the older program loses the mark `loss`, and a restored salvage of a refill marks reads instead of failing them.
-- A host whose first listing has failed marks nothing, since most such hosts are dead. A new host can go unnoticed for up to 10 s.
+- A host whose first listing has failed marks answers only if a relay lists it, since anybody can name a dead one. A new host can go unnoticed for up to 10 s.
 - `listRepos` calls a returning account active before the apps have it.

@@ -289,7 +289,7 @@ func (n *Node) wire() {
 	n.hosts = hosts.New(hosts.Config{
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
 		Relayed: listings{n}.relayed, AreHosts: areHosts, AsDeputy: n.readStreamsAsDeputy,
-		OnTrustedReply: env.Wall.Observe, Chosen: cfg.Chosen,
+		OnTrustedReply: env.Wall.Observe, Chosen: cfg.Chosen, Raised: func() bool { return n.cluster.ActiveVersion() >= version.Sixth },
 		Signal: cfg.Signal, Signalled: func(ctx context.Context, dids []string) error { return n.order(ctx, shard.Introduce, dids) },
 		Logins:     map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},
 		IgnoreBans: cfg.IgnoreBans, Contact: cfg.Contact, Limits: cfg.HostLimits, LocalRows: n.hostRows, Seed: env.Seed, Net: n.wireFitness(),

@@ -55,6 +55,8 @@ type Config struct {
 	// gaps is RelayState.Gaps from before the page was asked for.
 	// With no rows, it returns once every shard is following the stream.
 	Relayed func(ctx context.Context, relay string, rows []Listed, covers bool, gaps uint64) error
+	// Raised, if set, reports whether the cluster has version.Sixth.
+	Raised func() bool
 	// LocalRows visits what Shard.Save has stored in this node's replica of a shard, if it has one.
 	LocalRows func(shard int, fn func(key string, value []byte)) error
 	// AsDeputy, if set, runs for as long as this node lists the hosts of a shard that has no leader.
@@ -165,6 +167,10 @@ type Query struct {
 
 // Summary answers a Query. Its totals cover every host, listed or not.
 type Summary struct {
+	// Unread counts the hosts of [sweep.Saved.Unread], and UnreadRelays the relays whose hosts are not all known.
+	Unread       int `json:"-" cbor:",omitempty"`
+	UnreadRelays int `json:"-" cbor:",omitempty"`
+
 	Total       int `json:"total"`
 	Listing     int `json:"listing"` // first listing not finished, and not failing
 	Unreachable int `json:"unreachable"`

@@ -19,7 +19,7 @@ func (s *Service) Listing(ctx context.Context) (bool, error) {
 		return s.cfg.Signal != "" && len(s.relays) > 0 && !slices.ContainsFunc(s.relays, isRead), nil
 	}
 	sum, err := s.Hosts(ctx, Query{Limit: 1, OnlyListing: true})
-	return sum.Listing > 0, err
+	return sum.Listing+sum.Unread > 0 || sum.UnreadRelays >= max(len(s.relays), 1), err
 }
 
 // reportOn answers for one shard.
@@ -36,6 +36,10 @@ func (s *Service) storedListings(shard int) (sum Summary, _ error) {
 	rows := 0
 	err := s.cfg.LocalRows(shard, func(key string, value []byte) {
 		rows++
+		var relay RelayState
+		if name, ok := strings.CutPrefix(key, relayRow); ok && slices.Contains(s.relays, name) && cbor.Unmarshal(value, &relay) == nil && relay.HostsOwed {
+			sum.UnreadRelays++
+		}
 		host, listed := strings.CutPrefix(key, sweepRow)
 		if !listed && key != seedRow+s.cfg.Seed || s.Banned(host) {
 			return
@@ -43,6 +47,8 @@ func (s *Service) storedListings(shard int) (sum Summary, _ error) {
 		var saved sweep.Saved
 		if cbor.Unmarshal(value, &saved) != nil || (saved.Began.IsZero() || saved.Partial) && saved.Failing.IsZero() {
 			sum.Listing++
+		} else if saved.Unread() {
+			sum.Unread++
 		}
 	})
 	if err == nil && rows == 0 { // The shard may have left this node.

@@ -1,6 +1,9 @@
 package hosts
 
 import (
+	"io"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,4 +33,22 @@ func TestALeaderThatIsStartingTellsOfUnfinishedListings(t *testing.T) {
 	require.Equal(t, 3, sum.Listing)
 	_, err = s.reportOn(t.Context(), 0, Query{})
 	require.ErrorIs(t, err, rpc.ErrRetry, "the status needs more")
+}
+
+func TestAListOfHostsThatHasOnlyFailedIsUnfinished(t *testing.T) {
+	t.Parallel()
+	var up atomic.Bool
+	relay := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if !up.Load() && r.URL.Path == "/xrpc/com.atproto.sync.listHosts" {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+		_, _ = io.WriteString(w, `{"hosts":[],"repos":[]}`) // The client may have gone.
+	})
+	s := startCluster(t, 1, Config{AllowNet: loopback, Relays: []string{relay}, Discover: true, Raised: func() bool { return true }}).nodes[0]
+	require.Eventually(t, func() bool { return s.Relay(relay).HostsTried }, patience, 10*time.Millisecond)
+	listing, err := s.Listing(t.Context())
+	require.NoError(t, err)
+	require.True(t, listing)
+	up.Store(true)
+	require.Eventually(t, func() bool { listing, err := s.Listing(t.Context()); return err == nil && !listing }, patience, 10*time.Millisecond)
 }

@@ -36,6 +36,9 @@ type RelayState struct {
 	// HostsTried is set once its list of hosts has been read, or has failed.
 	HostsTried bool `cbor:"2,keyasint,omitempty"`
 
+	// HostsOwed, from version.Sixth, is set if that has failed, and has never been read to its end.
+	HostsOwed bool `cbor:"40,keyasint,omitempty"`
+
 	Gaps uint64 `cbor:"3,keyasint,omitempty"` // counts the suspected losses of events
 	// Round is Gaps+1 as of the start of the latest reading, and Cursor is where that stands.
 	Round  uint64 `cbor:"4,keyasint,omitempty"`

@@ -27,6 +27,8 @@ func (s *Service) Hosts(ctx context.Context, q Query) (sum Summary, err error) {
 	for _, part := range parts {
 		sum.Total += part.Total
 		sum.Listing += part.Listing
+		sum.Unread += part.Unread
+		sum.UnreadRelays += part.UnreadRelays
 		sum.Unreachable += part.Unreachable
 		sum.TooSlow += part.TooSlow
 		sum.Repos += part.Repos
@@ -74,6 +76,11 @@ func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
 			listings[name], standings[name] = &listing, o.desk.Listed(name, listing.Active)
 		}
 	}
+	for _, r := range o.relays {
+		if state := r.get(); q.OnlyListing && (state.HostsOwed || !state.HostsTried) {
+			sum.UnreadRelays++
+		}
+	}
 	for name, listing := range listings {
 		h := describe(name, standings[name], listing)
 		sum.Total++
@@ -85,6 +92,9 @@ func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
 			sum.Stranded += standings[name].Unfetched
 		} else if listing != nil && (listing.LastBegan.IsZero() || listing.Partial) && listing.Err == nil {
 			sum.Listing++
+		}
+		if q.OnlyListing && listing != nil && listing.Unread && h.State != "banned" {
+			sum.Unread++
 		}
 		if sum.noteFinish(&h); h.Warning != "" {
 			sum.TooSlow++

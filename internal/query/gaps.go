@@ -37,6 +37,7 @@ func (g Gaps) String() string { return strings.Join(g.Names(), ", ") }
 
 const (
 	// censusLastsPerShard bounds the reads of shards' headers to 500 a second, however many requests there are.
+	// A whole mirror of chosen repos has only the bound that its requests share each reading.
 	censusLastsPerShard = 2 * time.Millisecond
 	censusPatience      = time.Second
 )
@@ -46,9 +47,10 @@ type census struct {
 	began time.Time
 	done  chan struct{}
 
-	gaps  Gaps
-	kept  Kept
-	until time.Time
+	gaps   Gaps
+	kept   Kept
+	chosen bool
+	until  time.Time
 }
 
 func (c *census) expired() bool {
@@ -81,15 +83,15 @@ func (q *Service) censusAfter(t time.Time) *census {
 	all.latest = c
 	all.mu.Unlock()
 	defer close(c.done)
-	c.gaps, c.kept = q.readGaps()
+	c.gaps, c.kept, c.chosen = q.readGaps()
 	c.until = time.Now().Add(max(time.Since(c.began), time.Duration(q.cluster.Shards())*censusLastsPerShard))
 	return c
 }
 
-func (q *Service) readGaps() (gaps Gaps, kept Kept) {
+func (q *Service) readGaps() (gaps Gaps, kept Kept, chosen bool) {
 	for s := range q.allShards {
 		if !q.cluster.Led(s) {
-			return gapUnknown, kept
+			return gapUnknown, kept, false
 		} else if r := q.cluster.Recovered(s); r.Accepted {
 			gaps |= gapLoss
 		}
@@ -98,7 +100,7 @@ func (q *Service) readGaps() (gaps Gaps, kept Kept) {
 	defer cancel()
 	shards, err := q.calls.progress.CallAll(ctx, nil)
 	if err != nil {
-		return gapUnknown, kept
+		return gapUnknown, kept, false
 	}
 	var repos Counts
 	for _, s := range shards {
@@ -115,7 +117,7 @@ func (q *Service) readGaps() (gaps Gaps, kept Kept) {
 	if kept = keptBy(shards); kept.Changing {
 		gaps |= gapCollections
 	}
-	return gaps, kept
+	return gaps, kept, shards[0].Header.Scope == store.ChosenRepos
 }
 
 // listingsRest keeps the question about listings, which visits every host, to a hundredth of the time.
@@ -143,7 +145,11 @@ func (q *Service) noteGaps(ctx context.Context) {
 	if r == nil || r.noted.Swap(true) {
 		return
 	}
+	began := time.Now()
 	c := q.censusAfter(time.Time{})
+	if c.chosen && c.gaps == 0 && c.began.Before(began) { // A track may have returned since.
+		c = q.censusAfter(began.Add(-time.Nanosecond))
+	}
 	gaps := c.gaps
 	if len(c.kept.Collections) > 0 && !c.kept.Changing { // An order for more may have returned since. It reaches the first shard first.
 		if first, err := readShard(ctx, q.gate, q.calls.progress, 0, nil); err != nil {

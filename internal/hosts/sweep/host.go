@@ -58,6 +58,9 @@ type Saved struct {
 	Asked Place     `cbor:"56,keyasint,omitzero"` // how far the round under way has come
 }
 
+// Unread is as in [Status].
+func (s *Saved) Unread() bool { return s.Relayed && s.Began.IsZero() && s.Failure != givenUp }
+
 // Owner is a host's owner, for as long as it leads the host's shard.
 type Owner interface {
 	// Go starts fn with a context that ends with the lead, unless that is over.
@@ -298,6 +301,7 @@ type Status struct {
 	Running       bool
 	LastBegan     time.Time     // the latest complete listing; zero before the first
 	Partial       bool          // see Saved
+	Unread        bool          // a relay lists it, and it has had no listing, though it may have one
 	Polled        bool          // it is not listed, since asking about each chosen repo is cheaper
 	Cost          time.Duration // of a listing at full speed
 	Takes         time.Duration // at the speed that it really has
@@ -309,6 +313,7 @@ func (h *Host) Status() Status {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s := Status{Repos: h.saved.Repos, Active: h.saved.Active, Running: h.listing.cancel != nil, LastBegan: h.saved.Began, Partial: h.saved.Partial, Cost: h.costLocked(), Err: h.err}
+	s.Unread = h.saved.Unread()
 	s.Polled, s.Takes = h.pollsAreCheaperLocked(), h.takesLocked(time.Now())
 	if s.LastBegan.IsZero() && len(h.saved.Ranges) > 0 {
 		s.Repos, s.Active = h.saved.Ranges[0].Repos, h.saved.Ranges[0].Active
