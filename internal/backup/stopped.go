@@ -49,7 +49,7 @@ func SalvageDirs(ctx context.Context, w io.Writer, dirs []string, log *slog.Logg
 				found = append(found, s)
 			}
 		}
-		best, err := fullest(append(found, noSurvivor(shard)), survivor.grade, func(s survivor) (store.Header, error) { return *s.Header, nil })
+		best, _, err := fullest(append(found, noSurvivor(shard)), survivor.grade, func(s survivor) (store.Header, error) { return *s.Header, nil })
 		best.behind = best.behind || slices.ContainsFunc(found, func(s survivor) bool { return s.applied > best.applied && !s.Headless })
 		return best, err
 	})

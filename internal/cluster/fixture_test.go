@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/backup"
+	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -111,7 +112,7 @@ func registerStore(c *cluster.Cluster, leaders backup.Leaders) *storeMethods {
 	}
 	return &storeMethods{
 		rpc.Register(c.Calls(), "put", rpc.Leader, put), rpc.Register(c.Calls(), "count", rpc.Leader, count),
-		backup.Register(c, leaders, nil, backup.Schedule{}, slog.New(slog.DiscardHandler)),
+		backup.Register(c, leaders, nil, backup.Schedule{}, new(clock.Wall), slog.New(slog.DiscardHandler)),
 	}
 }
 
