@@ -32,7 +32,7 @@ func TestTheFullestCopyOfAShardIsChosen(t *testing.T) {
 		stored.addShard(3, c.later.grade, false)
 		c.later.grade = stored.grade(3, 2)
 		for _, copies := range [][]held{{backup, c.later}, {c.later, backup}} {
-			best, err := fullest(copies, func(h held) grade { return h.grade }, func(h held) (store.Header, error) {
+			best, _, err := fullest(copies, func(h held) grade { return h.grade }, func(h held) (store.Header, error) {
 				return store.Header{Repos: store.Tallies{store.InSync: h.repos}, Changes: store.ChangeLog{Bytes: h.logged}}, nil
 			})
 			require.NoError(t, err)
