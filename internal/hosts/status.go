@@ -77,7 +77,7 @@ func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
 		}
 	}
 	for _, r := range o.relays {
-		if state := r.get(); q.OnlyListing && (state.HostsOwed || !state.HostsTried) {
+		if q.OnlyListing && r.get().HostsOwed {
 			sum.UnreadRelays++
 		}
 	}
