@@ -115,3 +115,10 @@ func (s *Stored) Supersedes(shard int, last uint64) bool {
 	info, err := infoOf(s.Manifest)
 	return err == nil && info.Loss.grade(shard, 0) == grade{} && s.Manifest.Shards[shard].Last().Applied > last
 }
+
+// MayLackRepos reports whether a shard is from a salvage that could not read all its states.
+func (s *Stored) MayLackRepos(shard int) bool {
+	info, err := infoOf(s.Manifest)
+	g := info.Loss.grade(shard, 0)
+	return err != nil || g.empty || g.mayHaveHoles()
+}

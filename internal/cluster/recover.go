@@ -115,8 +115,8 @@ func (r *recovery) apply(l *layout) {
 }
 
 // BeginRecovery removes the lost nodes and closes the shards that are to be forked. If need be it first forks the membership group.
-func (c *Cluster) BeginRecovery(ctx context.Context, plan *RecoveryPlan, date time.Time) error {
-	p := plan.picture
+func (c *Cluster) BeginRecovery(ctx context.Context, plan *RecoveryPlan) error {
+	p, date := plan.picture, cmp.Or(plan.Date, time.Now())
 	r := &recovery{max(uint64(time.Now().UnixMicro()), plan.highest+forkStep), date.UnixMicro(), plan.lost, slices.Clone(plan.Forks), nil}
 	for i, f := range r.Forks {
 		if f.HasCopy && slices.Min(p.newestVersions()) >= version.Sixth {

@@ -21,6 +21,9 @@ var errStillLed = errors.New("still has a leader, although most of its voters do
 
 // RecoveryPlan is what a recovery would do.
 type RecoveryPlan struct {
+	// Date is the recovery's, if the caller knows it better than this machine's clock.
+	Date time.Time
+
 	Lost  []string
 	Forks []Fork
 

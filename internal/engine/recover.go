@@ -117,7 +117,8 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 		return report, err
 	}
 	n.cfg.Logger.Warn("giving up nodes, and recovering their shards", "lost", report.Lost, "from_copy", report.FromCopy, "from_backup", report.FromBackup, "from_hosts", report.FromHosts)
-	if err := n.cluster.BeginRecovery(ctx, plan, n.recoveryDate()); err != nil {
+	plan.Date = n.recoveryDate()
+	if err := n.cluster.BeginRecovery(ctx, plan); err != nil {
 		return report, err
 	} else if err := n.backups.Fork(ctx, plan.Forks, from); err != nil {
 		return report, err
@@ -160,6 +161,10 @@ func (n *Node) backupFor(ctx context.Context, order Recovery, forks []cluster.Fo
 	}
 	for i, f := range forks {
 		forks[i].HasCopy = f.HasCopy && !from.Supersedes(f.Shard, f.Last)
+		if !f.HasCopy && order.Backup == "" && from.MayLackRepos(f.Shard) {
+			return nil, fmt.Errorf("%w: the newest backup is a damaged salvage, which may lack repos and exclusions of shard %d: "+
+				"name it or an earlier one with --backup, or add --no-backup", cluster.ErrRefused, f.Shard)
+		}
 	}
 	return from, nil
 }

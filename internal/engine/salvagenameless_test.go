@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/bucket/membucket"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/cluster"
 )
 
 // salvageWithout returns a salvage of the first shard, after the rows under some tags have gone and one row has become unreadable.
@@ -53,6 +54,15 @@ func TestASalvageThatCannotNameItsReposDisplacesNoBackup(t *testing.T) {
 	require.True(t, loss.Exclusions)
 	shard := whole.Bytes()[bytes.Index(whole.Bytes(), []byte("atmirror group")) : whole.Len()-50] // up to the index and the sum
 	require.True(t, bytes.Contains(combined(t, salvage, whole.Bytes()), shard))
+
+	alone := new(membucket.Bucket)
+	_, _, _, err = backup.StoreSalvage(ctx, &archive.Archive{Bucket: alone, Address: folder.Address}, bytes.NewReader(salvage))
+	require.NoError(t, err)
+	planner := &Node{cluster: w.node.cluster, cfg: Config{Backups: backup.Schedule{To: folder.Address, Open: alone.Open}}}
+	_, err = planner.backupFor(ctx, Recovery{}, []cluster.Fork{{}})
+	require.ErrorContains(t, err, "a damaged salvage")
+	_, err = planner.backupFor(ctx, Recovery{Backup: folder.Address}, []cluster.Fork{{}})
+	require.NoError(t, err)
 
 	w.cfg.Chosen, w.cfg.DIDs = true, nil
 	w.restoreAndStart(salvage)

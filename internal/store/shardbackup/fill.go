@@ -51,15 +51,16 @@ func fillLost(shard store.Shard, header store.Header, lost map[string]*actor.Sta
 	if err != nil || then.Scope != header.Scope || then.FilterChange.Order != header.FilterChange.Order {
 		return nil //nolint:nilerr // The salvage must not fail with the other backup.
 	}
+	world := actor.World{Now: header.Clock, Chosen: header.Scope == store.ChosenRepos}
 	out, copies := &writer{put: put, Writes: shard.NewWrites()}, roaring64.New()
 	for _, did := range slices.Sorted(maps.Keys(found)) {
 		now, r := lost[did], &actor.Repo{DID: did, State: *found[did]}
 		r.ID, r.Inbox, r.InboxBytes = now.ID, 0, 0
 		r.Hide(now.Hidden)
 		if r.HideHost(r.HostHidden || now.HostHidden); r.Hidden || r.HostHidden {
-			r.Settle(actor.World{Now: header.Clock, Chosen: header.Scope == store.ChosenRepos})
+			r.Settle(world)
 		}
-		r.ListingUnreliable()
+		r.Revived(world)
 		if r.InLog.Load != 0 {
 			out.PutLoad(store.Load{Number: r.InLog.Load, DID: did, Returned: true})
 		}
