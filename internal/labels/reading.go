@@ -142,15 +142,6 @@ func (r *reading) readNewest(ctx context.Context) {
 	}
 }
 
-func (r *reading) passAside(ctx context.Context, f frame) bool {
-	select {
-	case r.aside <- f:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // carry returns nil once the frames have ended, and all are sent.
 func (r *reading) carry(ctx context.Context, frames <-chan frame) (err error) {
 	report := time.NewTicker(reportEvery)
