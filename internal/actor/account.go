@@ -172,6 +172,7 @@ func (r *Repo) Decided(w World, c Claim, by Party) {
 	switch {
 	case by == ByRelay:
 		r.relayObjects(w, c, tries, wasContradicted)
+	case r.awaitsArrival(w, c, by):
 	case !c.Active:
 		r.denied(w, c, by)
 	case r.Takedowns.stand():

@@ -1,0 +1,24 @@
+package actor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnAccountThatMovesBeforeItsFirstLoadIsNotCalledDeleted(t *testing.T) {
+	s := accountWorld{Repo: Repo{DID: "did:plc:small", State: State{ID: 1, Known: true}}, w: smallAccount().w, exportUp: true}
+	moved := s.after(moveTo(hostOne)).after(moveTo(hostTwo)).after(deniedAfter(time.Second))
+	require.Equal(t, Deactivated, moved.Status)
+	require.Equal(t, Deactivated, moved.after(deniedAfter(denialLasts)).Status)
+	require.Equal(t, Deleted, moved.after(deniedAfter(arrivalLasts)).Status, "it never came")
+	require.Empty(t, moved.after(func(s *accountWorld) { hostAnswers(s, Claim{Active: true}) }).Status)
+
+	announced := moved.after(func(s *accountWorld) { s.Account(s.w, Claim{Status: Deleted, Relay: relayA}) }).after(deniedAfter(time.Second))
+	require.Equal(t, Deactivated, announced.Status, "the event may be the last host's")
+	require.True(t, announced.Check)
+	require.Equal(t, Deleted, announced.after(deniedAfter(maxLag)).Status)
+
+	require.Equal(t, Deleted, s.after(moveTo(hostOne)).after(deniedAfter(time.Second)).Status, "it has not moved")
+}
