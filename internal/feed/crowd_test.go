@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // readAhead is Read for a reader that the tails cannot serve.
@@ -57,6 +58,9 @@ func newsFrom(ctx context.Context, t *testing.T, s *Service, from Cursor) *Reade
 
 // followed returns a service whose tails have begun, and where they did.
 func followed(t *testing.T, node *crowdedNode) (*Service, Cursor) {
+	for _, shard := range node.shards {
+		shard.Update(func(u changelog.Update, _ *changelog.Consumers) { u.Header.Format = version.Newest })
+	}
 	service, ends := NewService(node), make(Cursor, node.Shards())
 	first := newsFrom(t.Context(), t, service, nil)
 	for shard, l := range first.feeds {

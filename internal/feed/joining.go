@@ -95,7 +95,7 @@ func (r *Reader[T]) hasJoined(l *shardFeed) bool {
 	}
 	l.join.Store(joined)
 	t := r.sub.shared.tails[l.shard].now.Load()
-	if state == tailIsInDoubt || t == nil || l.req.From.Log < t.log.Start || !l.req.Follows(&t.log) {
+	if state == tailIsInDoubt || t == nil || l.req.From.Log < t.log.Start || !l.req.Follows(&t.log) || !changelog.ShowsHidingsAfter(&t.log, l.req.From.Log) {
 		r.sendAway(l)
 	}
 	return !l.away

@@ -26,7 +26,7 @@ var afterALoss = map[string]string{
 	"it goes back, the apps' reads wait for the refill, and their logs' positions move to the date": `
 		Header.LastApp Header.AppFloor TagApp TagLog TagRun TagOpened TagLayers TagStage TagMerged TagOldPublished TagOldStage`,
 	"it goes back, and a new timeline stops each reader that has seen more": `
-		ChangeLog.Head ChangeLog.Loads ChangeLog.LastConsumer ChangeLog.Named ChangeLog.Unsure ChangeLog.SetAside ChangeLog.Lineage
+		ChangeLog.Head ChangeLog.Loads ChangeLog.LastConsumer ChangeLog.Named ChangeLog.Unsure ChangeLog.SetAside ChangeLog.Hidden ChangeLog.Lineage
 		TagAck TagChange TagChangeRun TagErasure TagLoad TagMark TagFork TagAside TagAdmitted`,
 	"it goes back, and the next backup finds no later base": `TagBackup TagFolded`,
 	"it goes back, and nobody tells the shard again":        `ChangeLog.Trusted ChangeLog.TrustNoted`,

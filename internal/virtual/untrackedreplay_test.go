@@ -13,7 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/feed"
-	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 func TestNoReplayHasTheRecordsOfAnAccountThatWasJustUntracked(t *testing.T) {
@@ -23,7 +23,15 @@ func TestNoReplayHasTheRecordsOfAnAccountThatWasJustUntracked(t *testing.T) {
 func TestUntrackedReplayChild(t *testing.T) { playStory(t, untrackedReplayStories()) }
 
 func untrackedReplayStories() []story {
-	return []story{{"its purge takes a minute", func(m *mirror) {
+	return []story{
+		{"its purge takes a minute", untrackAndReplay(version.Newest)},
+		{"the same before the raise", untrackAndReplay(version.PacksInColumns)},
+	}
+}
+
+func untrackAndReplay(clusterVersion int) func(*mirror) {
+	return func(m *mirror) {
+		m.cfg.Versions = version.Range{Oldest: version.First, Newest: clusterVersion}
 		m.cfg.Apps = []app.Config{{Name: "slow", Version: 1, App: app.Func(func(_ context.Context, c *app.Change, _ *app.Batch) error {
 			time.Sleep(pick(c.Kind == app.Purge, time.Minute, 0))
 			return nil
@@ -50,6 +58,6 @@ func untrackedReplayStories() []story {
 		m.track(m.people[0], false)
 		second, gotRecord := connect()
 		defer second.Close()
-		testenv.ExpectFailure(m.t, func(t assert.TestingT) { assert.False(t, gotRecord) })
-	}}}
+		assert.False(m.t, gotRecord)
+	}
 }

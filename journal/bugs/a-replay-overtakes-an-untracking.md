@@ -1,15 +1,14 @@
-# A replay has an untracked account's records until its purge ends (audit-6, open)
+# A replay had an untracked account's records until its purge ended (audit-6)
 
 **Found by** an independent, model-run test of the core. The fix for [a crowd of readers](a-crowd-of-readers.md) caused it.
 
-**How it shows.** A Jetstream client that connects with a cursor after `untrack` has returned gets the account's recent records, for as long as the purge takes: up to a second for 40,000 records.
+**How it showed.** A Jetstream client that connected with a cursor after `untrack` had returned got the account's recent records, for as long as the purge took: up to a second for 40,000 records.
 
 **Cause.** A new reader begins in the tail, which has log entries and no states. The order is confirmed with the state, but its entry is logged with the purge.
 
-**No fix is built.** These are left to try:
+**Fix.** Such a hiding already took a position in the log. From version 6 the header keeps the last of them, and a new reader from before it goes to a replica, for that shard only.
+Before the raise nothing tells, so every new reader that is behind the head goes there, as in the last release.
 
-- Log the hiding with the order, as `logStatus` does for a parked repo. Consumers would get one more status.
-- Have the joiners' barrier say whether a purge is under way, and send them to a replica if so. That needs a new field in the reply.
-- Answer the order only after the purge. That misses a tombstone's purge.
+**Not chosen.** Logging the hiding with the order gives consumers one more status. Answering the order only after the purge misses a tombstone's purge. Reading the states of a whole tail at each barrier lets any stranger cause some 50,000 reads.
 
-**Test.** `virtual.TestNoReplayHasTheRecordsOfAnAccountThatWasJustUntracked` is expected to fail.
+**Test.** `virtual.TestNoReplayHasTheRecordsOfAnAccountThatWasJustUntracked`, before and after the raise. The shards of `feed/crowd_test.go` had no version, and now have the newest.
