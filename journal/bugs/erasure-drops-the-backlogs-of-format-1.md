@@ -9,3 +9,5 @@
 **Left.** A backup in that time still deletes them, since it must not hold the account.
 
 **Tests.** `TestAnErasureWaitsForTheBacklogsOfFormat1`.
+
+**The case backup-4 now times out,** since it used this bug to make its consumer lapse: its `erase` waits for that consumer. Its variant `keep` passes, and so does a copy with `erase --hurry` (one run each).
