@@ -186,3 +186,8 @@ It now demands that such a cursor goes on if the log has been through its timeli
 
 Four of 3,200 further seeds then failed in the same line. In each, a read had handed the consumer its old cursor back, and the model had credited that cursor with accounts met since. We first blamed the reconnection alone, which mended none.
 The model now also checks directly that a consumer which goes on holds no account that the backup lacks. About 3,500 new seeds passed.
+
+## A shrunken cluster's restart
+
+`TestOnlyACopyOfAShrunkenClusterWaitsForRemovedAddresses` failed once on a full machine. Its node first named the removed one in `--join` at the restart, so it had made no pledge, and rightly waited.
+By reading, it passed only while the removed node had yet to stop, and answered. The test now names both from the start, stops the removed one, and awaits the pledge. Its assertions are the same.

@@ -17,8 +17,15 @@ func TestOnlyACopyOfAShrunkenClusterWaitsForRemovedAddresses(t *testing.T) {
 	}
 	nodes := newWorld(t, sized(42, 4, 10), quiet).grow(2)
 	w, removed := nodes[0], nodes[1].cfg.PeerListen
-	require.NoError(t, w.node.cluster.Remove(t.Context(), removed))
 	w.start(func(c *Config) { c.Join = []string{c.PeerListen, removed} })
+	w.awaitBalance()
+	require.NoError(t, w.node.cluster.Remove(t.Context(), removed))
+	require.NoError(t, nodes[1].node.Close()) // Its answer would end any wait.
+	w.eventually(func() error {
+		_, err := os.Stat(filepath.Join(w.cfg.Dir, "raft", "alone.json"))
+		return err
+	})
+	w.start()
 	w.eventually(w.node.cluster.Ready)
 
 	w.start(func(c *Config) {
