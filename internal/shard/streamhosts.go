@@ -54,7 +54,7 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 	isStatus, known := ev.Kind == verify.KindAccount, r.Known
 	row := actor.Claim{Active: ev.Active || !isStatus, Status: ev.Status, Rev: ev.Rev}
 	if isStatus && ev.Active && r.Host == f.Host {
-		r.Activated(w, actor.Time(ev.Date))
+		r.Activated(w, min(actor.Time(ev.Date), w.Wall().Add(-time.Since(arrived)))) // A fast clock must not outrank a relay's later event.
 	}
 	switch {
 	case r.Host != f.Host, !known:

@@ -187,6 +187,33 @@ func relayWordStories() []story {
 			m.send(func(seq atp.Seq) []byte { return p.AccountFrame(seq, "") }, relay)
 		})
 		m.neverServes(p, time.Minute)
+	}}, {"a host with a fast clock calls an account active and goes down, and the relay then tells of its deletion", func(m *mirror) {
+		p, relay := m.people[0], m.relays[0]
+		dated := func(ahead time.Duration, status string) func(atp.Seq) []byte {
+			clock := verifytest.NewRepo(p.DID)
+			clock.SetRev(atp.RevAt(time.Now().Add(ahead), 0))
+			clock.Commit()
+			return func(seq atp.Seq) []byte { return clock.AccountFrame(seq, status) }
+		}
+		m.load()
+		m.with(func() { // So the host's own stream is read.
+			relay.fails[""], relay.hangsUp = http.StatusBadGateway, true
+			m.chatter()
+		})
+		time.Sleep(30 * time.Second)
+		m.with(func() {
+			p.SetRev(atp.RevAt(time.Now(), 0))
+			m.commit(p)
+			m.send(dated(4*time.Minute, ""), p.host)
+		})
+		m.isRightAfter(5 * time.Second)
+		m.with(func() {
+			p.host.fails[""], relay.fails[""], relay.hangsUp, p.status = http.StatusBadGateway, 0, false, deleted
+			m.send(dated(0, deleted), relay)
+		})
+		time.Sleep(90 * time.Second)
+		m.neverServes(p, time.Minute)
+		m.with(func() { clear(p.host.fails) })
 	}}, {"a relay comes back with a deactivation whose end came on the host's stream, while the host is down", func(m *mirror) {
 		p, relay := m.people[0], m.relays[0]
 		m.load()
