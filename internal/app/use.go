@@ -11,6 +11,8 @@ type Use struct {
 	purge  bool
 	shared bool // it has changed a counter, its index or its log
 	keys   map[string]keyUse
+	path   string // of the record that it has before it, if any
+	shapes keyShapes
 }
 
 type keyUse uint8
@@ -26,7 +28,11 @@ func Watch(b *Batch, c *Change) *Use {
 	u, ops := &Use{batch: b, purge: c.Kind == Purge, keys: map[string]keyUse{}}, c.Ops
 	b.use, c.Ops = u, func(yield func(atp.Op) bool) {
 		u.ReadOps = true
-		ops(yield)
+		ops(func(op atp.Op) bool {
+			u.path = op.Path
+			return yield(op)
+		})
+		u.path = ""
 	}
 	return u
 }
@@ -35,6 +41,9 @@ func Watch(b *Batch, c *Change) *Use {
 func (u *Use) note(key []byte, how keyUse) {
 	switch {
 	case u == nil:
+	case !u.purge && how == keyPut && u.path != "":
+		u.shapes.learn(string(key), u.path)
+		fallthrough
 	case u.purge == (how == keyDeleted):
 		delete(u.keys, string(key))
 	default:
@@ -57,7 +66,7 @@ func (u *Use) DeleteSpent() {
 	}
 }
 
-// Wrote reports whether a change that started from nothing has set or deleted a key.
-func (u *Use) Wrote(key []byte) bool {
-	return u.keys[string(key)] == keyDeleted || u.batch.Get(key) != nil
+// Outdates reports whether a change that started from nothing has set or deleted a key, or would have if some record were still there.
+func (u *Use) Outdates(key []byte) bool {
+	return u.keys[string(key)] == keyDeleted || u.shapes.fit(string(key)) || u.batch.Get(key) != nil
 }

@@ -66,6 +66,19 @@ func (m *mirror) notes() notes {
 
 func addStroke(b *app.Batch, key []byte) { b.Put(key, append(b.Get(key), 'I')) }
 
+// countRecords is an app with a key for each record. It leaves a purged account's to the mirror.
+func countRecords(key func(path string) []byte) func(*app.Change, *app.Batch) {
+	return func(c *app.Change, b *app.Batch) {
+		for op := range c.Ops {
+			if b.Add(noted, pick[int64](op.Action == atp.Delete, -1, 1)); op.Action != atp.Delete {
+				addStroke(b, key(op.Path))
+			} else if c.Kind != app.Purge {
+				b.Delete(key(op.Path))
+			}
+		}
+	}
+}
+
 func returnStories() []story {
 	return []story{{"it counts live commits, which no load gives back", func(m *mirror) {
 		m.purgeAndReturn(func(c *app.Change, b *app.Batch) {
@@ -103,6 +116,13 @@ func returnStories() []story {
 			}
 		})
 		require.Zero(m.t, m.notes())
+	}}, {"it has a key for each record, and only counts down in a purge", func(m *mirror) {
+		m.purgeAndReturn(countRecords(func(path string) []byte { return []byte(path) }))
+		require.Equal(m.t, notes{"", 1, 0}, m.notes())
+	}}, {"its keys do not show which records they stand for", func(m *mirror) {
+		m.purgeAndReturn(countRecords(func(path string) []byte { return pick(path == string(noted), noted, []byte("other")) }))
+		got := m.notes()
+		testenv.ExpectFailure(m.t, func(t assert.TestingT) { assert.Empty(t, got.private) })
 	}}, {"it takes back what its key says that it has counted", func(m *mirror) {
 		m.purgeAndReturn(func(c *app.Change, b *app.Batch) {
 			if counted := b.Get(noted) != nil; c.Kind == app.Purge && counted {

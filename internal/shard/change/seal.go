@@ -67,7 +67,7 @@ func (p *Prepared) applyReturn(a *apps.Version, c *app.Change, b *app.Batch, dra
 	err := p.shard.Apps.Apply(p.ctx, a, c, b)
 	// An app that reads records, but not a purge's, has left their keys to the mirror. Some of those records may be gone.
 	if leftToMirror := use.ReadOps && seal.Unread.Has(a.ID()); err == nil && !leftToMirror {
-		draft.Inherit(p.shard.View, sealed, use.Wrote)
+		draft.Inherit(p.shard.View, sealed, use.Outdates)
 	}
 	return err
 }
