@@ -34,7 +34,11 @@ func (s *Service) NamedAsHost(source string) {
 	}
 }
 
+// watchKind asks once at the start, so that a former host's first takedown is not believed. It insists only if a DID names the source.
 func (s *Service) watchKind(ctx context.Context, source string, v *relayView) {
+	if isHost, err := s.askKind(ctx, source); err == nil {
+		v.isHost.Store(isHost)
+	}
 	for v.named.Wait(ctx) {
 		isHost, err := s.askKind(ctx, source)
 		for waits := syncx.Doubling(firstRelayRetry, maxRelayRetry); err != nil && syncx.Sleep(ctx, waits.NextBackOff()); {

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
@@ -26,6 +28,35 @@ func (m *mirror) leaveAPlainSource() {
 	m.with(func() { m.move(m.people[0], "deactivated") })
 	m.converge()
 	m.with(func() { m.hold(m.hosts[0], m.people[0], "takendown") })
+}
+
+// outlastsAFormerHostsTakedown reports whether an account whose host is down is served. Until the takedown, describeServer has that failure, if any.
+func (m *mirror) outlastsAFormerHostsTakedown(failure int) bool {
+	p, former := m.people[0], m.hosts[0]
+	m.follow(m.relays[0], former)
+	m.cfg.RelayIsHost = nil
+	m.load()
+	m.with(func() {
+		for _, q := range m.people {
+			if q.host == former {
+				m.move(q, "deactivated")
+			}
+		}
+	})
+	m.converge()
+	time.Sleep(20 * time.Minute)
+	m.with(func() { former.fails["describeServer"] = failure })
+	m.start()
+	time.Sleep(15 * time.Second)
+	m.with(func() {
+		p.host.fails[""] = http.StatusBadGateway
+		m.hold(former, p, "takendown")
+	})
+	time.Sleep(time.Second)
+	m.with(func() { clear(former.fails) })
+	time.Sleep(10 * time.Minute)
+	defer m.with(func() { clear(p.host.fails) })
+	return m.serves(p)
 }
 
 func (m *mirror) isRightAfter(d time.Duration) {
@@ -86,6 +117,11 @@ func lingeringStories() []story {
 		for range 600 {
 			m.isRightAfter(time.Second)
 		}
+	}}, {"it does so after a restart, while the new host is down", func(m *mirror) {
+		require.True(m.t, m.outlastsAFormerHostsTakedown(0))
+	}}, {"it does so then, and describes itself only afterwards", func(m *mirror) {
+		served := m.outlastsAFormerHostsTakedown(http.StatusBadGateway)
+		testenv.ExpectFailure(m.t, func(t assert.TestingT) { assert.True(t, served) })
 	}}, {"it does so before the move has shown", func(m *mirror) {
 		m.follow(m.hosts...)
 		m.cfg.RelayIsHost = nil
