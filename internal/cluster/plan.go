@@ -115,11 +115,21 @@ func (pl *planner) makeRoom(slot int) {
 // drain moves one replica off a draining node.
 func (pl *planner) drain(slot int) {
 	for _, id := range pl.place[slot] {
+		if pl.holdsUpRemoval(slot, id) && pl.shed(slot, id) {
+			return
+		}
 		if m := pl.member(id); m.Draining && pl.calm(slot, id) &&
 			(m.Leaving && pl.shed(slot, id) || pl.move(slot, id, pl.candidate(slot, id, m.Leaving))) {
 			return
 		}
 	}
+}
+
+// holdsUpRemoval reports whether a live voter's removal waits for a lost one to catch up, so that the group will never be calm.
+func (pl *planner) holdsUpRemoval(slot int, id NodeID) bool {
+	return pl.lost(id) && pl.leaving(id) && slices.ContainsFunc(pl.groups[slot].Voters, func(voter NodeID) bool {
+		return pl.up(voter) && !pl.dead(voter) && pl.leaving(voter) && !slices.Contains(pl.place[slot], voter)
+	})
 }
 
 // shed gives up a replica if the cluster has become too small to replace it.

@@ -431,3 +431,22 @@ func TestANodeThatWentDownBeforeItsCopiesCameIsRemovedAtOnce(t *testing.T) {
 		require.LessOrEqual(t, m.copied, 1, "only the membership group may have grown meanwhile")
 	}
 }
+
+func TestADownNodeCanBeRemovedWhileALiveOnesRemovalWaitsForIt(t *testing.T) {
+	for seed := range uint64(200) {
+		m := newModel(t, seed, 3+int(seed%5), 8, 3)
+		order := m.rng.Perm(len(m.layout.Nodes))
+		live, down := m.layout.Nodes[order[0]].ID, m.layout.Nodes[order[1]].ID
+		m.patient = true
+		m.apply(change{Kind: changeRemove, Node: live})
+		if len(order) >= 5 && seed%2 == 0 {
+			m.layout.Place = m.picture().plan() // The other goes down only once that has begun.
+		}
+		m.down[down] = true
+		m.rounds(20)
+		m.apply(change{Kind: changeRemove, Node: down})
+		m.rounds(100)
+		require.True(t, m.picture().unneeded(down), "seed %d", seed)
+		require.True(t, m.picture().unneeded(live), "seed %d", seed)
+	}
+}
