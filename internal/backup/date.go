@@ -6,9 +6,10 @@ import (
 	"github.com/larkfeed/atmirror/internal/clock"
 )
 
-// date is what the schedule goes by: the machine's, unless the servers agree that it is wrong. Theirs has only whole seconds.
+// date is what the schedule goes by: the machine's, unless the servers agree that it is ahead. Theirs has only whole seconds.
+// They cannot put it forward, since that would let them expire every backup.
 func (s *Source) date() time.Time {
-	if s.wall.Skew().Abs() > clock.Tolerance {
+	if s.wall.Skew() > clock.Tolerance {
 		return s.wall.Agreed()
 	}
 	return time.Now()
