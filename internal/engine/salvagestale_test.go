@@ -40,7 +40,7 @@ func TestABackupFillsOnlyTheReposThatHaveNotChangedSince(t *testing.T) {
 			state, err := store.View{Reader: db}.State(did)
 			require.NoError(t, err)
 			require.NoError(t, db.Close())
-			require.Equal(t, since != "commit" && since != "deactivated", state.Loaded())
+			require.Equal(t, since == "nothing", state.Loaded())
 			require.Equal(t, since == "nothing", state.Served())
 			require.False(t, (&actor.Repo{DID: did, State: state}).HasKey(actor.World{}), "the key may have been retired since")
 			if since == "host blocked" {

@@ -19,12 +19,13 @@ type Batches = func(put func(batch []byte) error) error
 
 // Fill passes a salvage on, and gives the repos that begin again in it their copies from another backup, which it reads twice.
 // It leaves out a repo that the salvage cannot name, since that may have been purged,
-// and one that it knows to have changed or become inactive since. See journal/the-fullest-copy.md.
+// and one that it knows to have changed or become inactive since.
+// It also leaves out one that the operator hides, since the log has none of its changes. See journal/the-fullest-copy.md.
 func Fill(shard store.Shard, salvage, other Batches, put func([]byte) error) error {
 	lost, used := map[string]*actor.State{}, roaring64.New()
 	var header store.Header
 	read := readingStates(shard, &header, func(did string, s *actor.State) {
-		if used.Add(s.Copy); s.Copy == 0 && s.Tracked && !s.Removed() && !s.Check {
+		if used.Add(s.Copy); s.Copy == 0 && s.Tracked && !s.Removed() && !s.Check && !s.Hidden && !s.HostHidden {
 			lost[did] = s
 		} else {
 			delete(lost, did) // Another backup has filled it.
@@ -56,8 +57,7 @@ func fillLost(shard store.Shard, header store.Header, lost map[string]*actor.Sta
 	for _, did := range slices.Sorted(maps.Keys(found)) {
 		now, r := lost[did], &actor.Repo{DID: did, State: *found[did]}
 		r.ID, r.Inbox, r.InboxBytes = now.ID, 0, 0
-		r.Hide(now.Hidden)
-		if r.HideHost(r.HostHidden || now.HostHidden); r.Hidden || r.HostHidden {
+		if r.Hide(false); r.HostHidden {
 			r.Settle(world)
 		}
 		r.Revived(world)
