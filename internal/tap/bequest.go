@@ -17,7 +17,7 @@ import (
 // of them, before it saves the acks that pass them. The next hub reads from the log whatever came after that copy.
 
 const (
-	// bequestBytes bounds a copy, but for its first repo.
+	// bequestBytes bounds a copy. A repo that does not fit is left out.
 	bequestBytes  = 1 << 20
 	bequeathEvery = 500 * time.Millisecond
 )
@@ -70,8 +70,8 @@ func (q *queue) bequest() bequest {
 	b, size, now := make(bequest, len(q.windows)), 0, q.now()
 	for _, did := range open {
 		d := q.doubts.byRepo[did]
-		if size > 0 && size+d.bytes > bequestBytes {
-			break
+		if size+d.bytes > bequestBytes {
+			continue
 		}
 		c := copiedDoubt{DID: did, IDs: slices.Clone(d.ids), Group: d.group, Owed: d.owed, Left: d.until.Sub(now), Overtook: d.overtook || d.repeating, Late: d.late}
 		for _, r := range d.latest() {

@@ -24,7 +24,8 @@ type doubt struct {
 	bytes     int
 	owed      int // answers
 	until     time.Time
-	overtook  bool // An answer shows that the later ones came first.
+	heldSince time.Time // when it began to hold the saved position
+	overtook  bool      // An answer shows that the later ones came first.
 	repeating bool
 	late      bool // An event has timed out.
 	moved     bool // It was late at an earlier hub.
@@ -41,6 +42,10 @@ type doubts struct {
 // doubtLocked notes that an event of a run goes out again.
 func (q *queue) doubtLocked(r *run, id uint64, late bool) {
 	d := q.doubts.byRepo[r.did]
+	if d != nil && !d.open() { // Its events came before this one, and the saved position may have passed them.
+		q.doubts.forget(r.did)
+		d = nil
+	}
 	if q.doubts.bytes > heldBytes/16 { // The rest is for later events.
 		return
 	} else if d == nil {
@@ -90,7 +95,7 @@ func (q *queue) noteSendingLocked(r *run, to *client) {
 		q.doubts.forget(r.did)
 	default:
 		if r.deletesAccount() {
-			d.later = nil
+			d.later, d.heldSince = nil, time.Time{}
 		}
 		d.later = append(d.later, r.repeated())
 		q.doubts.charge(d, doubtBytes+r.size)
@@ -142,6 +147,20 @@ func (d *doubt) open() bool { return d.owed > 0 || d.overtook || d.repeating }
 // rebuilds reports whether a repeat would delete the account, and then send all that followed.
 // That does harm if it is cut short, so the saved position stays before those events.
 func (d *doubt) rebuilds() bool { return len(d.later) > 1 && d.later[0].deletesAccount() }
+
+// holdLocked reports whether a doubt holds the saved position. One that has done so for too long gives up its deletion.
+func (q *queue) holdLocked(d *doubt) bool {
+	if !d.open() || !d.rebuilds() {
+		return false
+	} else if d.heldSince.IsZero() {
+		d.heldSince = q.now()
+	}
+	if q.holdFor == 0 || q.now().Sub(d.heldSince) < q.holdFor || d.overtook || d.repeating {
+		return true
+	}
+	d.later = d.later[1:]
+	return false
+}
 
 // latest leaves out each event that a later one undoes. A repeat can then be cut short anywhere, and does no harm.
 func (d *doubt) latest() (runs []*run) {

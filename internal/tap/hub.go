@@ -81,7 +81,7 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 	}
 	h.sub = sub
 	if age := s.node.LogAge(); age != 0 {
-		h.queue.checkPatience = min(checkPatience, age/4)
+		h.queue.fitLog(age)
 	}
 	if last != nil && rereads(context.Cause(last.ctx)) {
 		h.queue.inheritChecks(last.queue)

@@ -116,6 +116,7 @@ type queue struct {
 	urgent, bulk []*run                      // ready ones, and some that were acked meanwhile
 	working      []*client                   // those with a workingAt
 	doubts       doubts
+	holdFor      time.Duration // how long a doubt may hold the saved position, or 0 for as long as it lasts
 	unacked      int
 	shared       bool // It has had several clients at once.
 	stopped      bool
@@ -137,6 +138,11 @@ func newQueue(shards int) *queue {
 		q.windows[shard].room.L = &q.mu
 	}
 	return q
+}
+
+// fitLog keeps the queue's own waits from making the consumer fall out of a log that is kept for so long.
+func (q *queue) fitLog(age time.Duration) {
+	q.checkPatience, q.holdFor = min(checkPatience, age/4), age/4
 }
 
 // awaitRoom returns once more of a shard's log is wanted, or ctx has ended.
@@ -393,7 +399,7 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 		}
 	}
 	for _, d := range q.doubts.byRepo {
-		if d.open() && d.rebuilds() {
+		if q.holdLocked(d) {
 			acked[d.shard] = min(acked[d.shard], d.later[1].resume)
 		}
 	}

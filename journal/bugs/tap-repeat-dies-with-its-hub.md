@@ -15,6 +15,6 @@ An answer can be lost in the move, and a webhook's comes to the former node. So 
 
 **Cost.** For up to ten minutes after an event has gone out twice, each node gets up to 2 MB a second, and acks are saved up to a second later.
 
-**Left.** A copy holds 1 MB, first of the repos whose event timed out. A node that has just started, or missed the last copy, has none that it can use.
+**Left.** A copy holds 1 MB, first of the repos whose event timed out. A node that has just started, or missed the last copy, has none that it can use. That is so at [every restart of a single node](tap-repeat-dies-with-the-only-node.md).
 
 **Tests.** `TestASlowTapClientIsMadeUpForAfterTheHubsNodeIsKilled`, `TestARepeatOutlastsAMoveOfTheHub`, `TestAnAnswerThatIsLostInAMoveOnlyDelaysTheRepeat`, `TestABequestIsVoidIfEventsMayHaveFollowedIt`.
