@@ -71,3 +71,18 @@ func TestTracksThatGoWithAYieldingSalvageLeaveAMark(t *testing.T) {
 	state, short := w.storedState(late.DID()), w.node.cluster.Recovered(0).Short()
 	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, state.Tracked || short) })
 }
+
+// See journal/bugs/open-marks-and-salvages.md.
+func TestABackupFillsARepoThatWasAlreadyInactive(t *testing.T) {
+	w := newWorld(t, sized(40, 12, 5), quiet, oneShard)
+	w.converge()
+	w.cause("deactivate", 0)
+	w.awaitState(0, func(s actor.State) bool { return !s.Active() && !s.TellStatus && !s.Check })
+	var whole bytes.Buffer
+	require.NoError(t, w.node.Backups().Write(t.Context(), &whole, nil))
+	require.NoError(t, w.node.Untrack(t.Context(), []string{w.repos()[1].DID()}))
+	did := w.repos()[0].DID()
+	state := w.restoredState(combined(t, w.salvageWithoutStateOf(did), whole.Bytes()), did)
+	require.False(t, state.Served())
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, state.Loaded()) })
+}

@@ -20,7 +20,7 @@ import (
 // See journal/bugs/open-marks-and-salvages.md.
 var openMarkStories = []func(*archived){
 	salvageLosesTracksBeforeTheRaise, recoveryLosesARetrackBeforeTheRaise, salvageLacksOnlyAnEmptyShard, countAfterATrackInAWholeMirror,
-	recoveryLacksListedLabels, recoveryFromANamedSalvage,
+	recoveryLacksListedLabels, recoveryFromANamedSalvage, salvageWithAStaleExport,
 }
 
 func TestAnswersAreMarkedExactlyWhenTheyAreShort(t *testing.T) {
@@ -160,4 +160,21 @@ func recoveryFromANamedSalvage(a *archived) {
 	a.salvageNow()()
 	a.recoverWhole(order)
 	a.expectAnUnmarkedLoss(a.did(0)[0])
+}
+
+func salvageWithAStaleExport(a *archived) {
+	a.cfg.Chosen = true
+	a.found("")
+	a.awaitBalance()
+	repos := a.reposAwayFromTheFirstNode(2)
+	early, late := a.did(repos[0]), a.did(repos[1])
+	require.NoError(a.t, a.nodes[0].Track(a.ctx, early))
+	exported, err := a.nodes[0].Orders(a.ctx, "", 1000)
+	require.NoError(a.t, err)
+	require.NoError(a.t, a.nodes[0].Track(a.ctx, a.allDIDs()))
+	a.awaitServed(a.allDIDs()...)
+	a.loseShardOf(repos[0], "")
+	a.cfg.Exclusions = exported.Exclusions
+	a.salvageAndRestore()
+	a.expectAnUnmarkedLoss(late[0])
 }
