@@ -74,7 +74,7 @@ func (q *queue) bequest() bequest {
 			continue
 		}
 		c := copiedDoubt{DID: did, IDs: slices.Clone(d.ids), Group: d.group, Owed: d.owed, Left: d.until.Sub(now), Overtook: d.overtook || d.repeating, Late: d.late}
-		for _, r := range d.latest() {
+		for _, r := range d.latest(nil) {
 			c.Later = append(c.Later, copiedRun{r.resume, r.change, r.first, r.at, r.group, r.urgent, r.identity, r.events})
 		}
 		b[d.shard].Doubts, size = append(b[d.shard].Doubts, c), size+d.bytes

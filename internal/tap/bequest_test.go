@@ -43,3 +43,25 @@ func TestALargeRepeatOutlastsAMoveOfTheHub(t *testing.T) {
 	repeated := r.drain()
 	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, repeated) })
 }
+
+func TestALateAckThatComesBetweenTwoHubsCallsForARepeat(t *testing.T) {
+	r, broken := newRig(t, 1), new(client)
+	r.appendRecords(app.Commit, alice, 2, 1)
+	r.appendRecords(app.Commit, alice, 3, 1)
+	r.read(0, 1<<30)
+	slow := r.take(broken)[0]
+	r.queue.leave(broken)
+	r.queue.sweep(r.now)
+	all := r.drain()
+	require.Len(t, all, 2)
+
+	stopped := r.queue
+	r.restart(r.ends)
+	r.queue.ack([]uint64{slow.ID})
+	r.queue.inheritDoubts(stopped.doubted(0))
+	r.now = r.now.Add(2 * doubtFor)
+	r.queue.sweep(r.now)
+	r.queue.sweep(r.now)
+	repeated := r.drain()
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, all[1:], repeated) })
+}

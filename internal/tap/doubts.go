@@ -24,8 +24,9 @@ type doubt struct {
 	bytes     int
 	owed      int // answers
 	until     time.Time
-	heldSince time.Time // when it began to hold the saved position
+	heldUntil time.Time // is set once it holds the saved position
 	overtook  bool      // An answer shows that the later ones came first.
+	after     *run      // The repeat that is due needs only what follows it, if it is among the later ones.
 	repeating bool
 	late      bool // An event has timed out.
 	moved     bool // It was late at an earlier hub.
@@ -95,7 +96,7 @@ func (q *queue) noteSendingLocked(r *run, to *client) {
 		q.doubts.forget(r.did)
 	default:
 		if r.deletesAccount() {
-			d.later, d.heldSince = nil, time.Time{}
+			d.later, d.heldUntil = nil, time.Time{}
 		}
 		d.later = append(d.later, r.repeated())
 		q.doubts.charge(d, doubtBytes+r.size)
@@ -110,10 +111,18 @@ func (r *run) repeated() *run {
 }
 
 // answeredAgainLocked takes an answer to an event that needs none.
+// That calls only for what followed the event, or else one that is always slow would call for itself.
 func (q *queue) answeredAgainLocked(id uint64) {
-	if d := q.doubts.byID[id]; d != nil && len(d.later) > 0 && d.owed > 0 {
-		d.overtook = true
-		d.owed--
+	d := q.doubts.byID[id]
+	if d == nil || len(d.later) == 0 || d.owed == 0 {
+		return
+	}
+	d.owed--
+	switch at := slices.IndexFunc(d.later, func(r *run) bool { return slices.Contains(r.unackedIDs(), id) }); {
+	case at < 0:
+		d.overtook, d.after = true, nil
+	case at < len(d.later)-1 && (!d.overtook || at < slices.Index(d.later, d.after)):
+		d.overtook, d.after = true, d.later[at]
 	}
 }
 
@@ -124,9 +133,10 @@ func (q *queue) settleDoubtsLocked() {
 		idle := q.repoQueues[did] == nil
 		if d.repeating = d.repeating && !idle; d.overtook && idle {
 			d.overtook, d.repeating = false, true
-			for _, r := range d.latest() {
+			for _, r := range d.latest(d.after) {
 				q.returnLocked(r)
 			}
+			d.after = nil
 		} else if d.overtook || !now.After(d.until) {
 			continue
 		} else if d.moved && d.owed > 0 { // The answer may have gone to the last hub.
@@ -152,10 +162,10 @@ func (d *doubt) rebuilds() bool { return len(d.later) > 1 && d.later[0].deletesA
 func (q *queue) holdLocked(d *doubt) bool {
 	if !d.open() || !d.rebuilds() {
 		return false
-	} else if d.heldSince.IsZero() {
-		d.heldSince = q.now()
+	} else if d.heldUntil.IsZero() {
+		d.heldUntil = q.now().Add(q.holdFor)
 	}
-	if q.holdFor == 0 || q.now().Sub(d.heldSince) < q.holdFor || d.overtook || d.repeating {
+	if q.holdFor == 0 || q.now().Before(d.heldUntil) || d.overtook || d.repeating {
 		return true
 	}
 	d.later = d.later[1:]
@@ -163,9 +173,9 @@ func (q *queue) holdLocked(d *doubt) bool {
 }
 
 // latest leaves out each event that a later one undoes. A repeat can then be cut short anywhere, and does no harm.
-func (d *doubt) latest() (runs []*run) {
+func (d *doubt) latest(after *run) (runs []*run) {
 	undone := map[string]bool{}
-	for _, sent := range slices.Backward(d.later) {
+	for _, sent := range slices.Backward(d.later[slices.Index(d.later, after)+1:]) {
 		r := sent.repeated()
 		for i, frame := range r.events {
 			if frame == nil || d.rebuilds() {

@@ -87,7 +87,7 @@ func (q *queue) inheritDoubts(former map[string]*doubt) {
 	defer q.mu.Unlock()
 	for did, was := range former {
 		d := *was
-		d.overtook, d.moved, d.erased = d.overtook || d.repeating, d.late, false
+		d.overtook, d.after, d.moved, d.erased = d.overtook || d.repeating, nil, d.late, false
 		q.doubts.byRepo[did], q.doubts.bytes = &d, q.doubts.bytes+d.bytes
 		for _, id := range d.ids {
 			q.doubts.byID[id] = &d
