@@ -118,7 +118,12 @@ func (q *queue) answeredAgainLocked(id uint64) {
 		return
 	}
 	d.owed--
-	switch at := slices.IndexFunc(d.later, func(r *run) bool { return slices.Contains(r.unackedIDs(), id) }); {
+	slot := id / uint64(len(q.windows))
+	at := slices.IndexFunc(d.later, func(r *run) bool {
+		i := slot - r.first
+		return i < uint64(len(r.events)) && r.events[i] != nil
+	})
+	switch {
 	case at < 0:
 		d.overtook, d.after = true, nil
 	case at < len(d.later)-1 && (!d.overtook || at < slices.Index(d.later, d.after)):
