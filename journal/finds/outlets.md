@@ -1,4 +1,4 @@
-# Finds: the fixes to Tap, Jetstream, the feed and handles (bf698055)
+# Finds: the fixes to Tap, Jetstream, the feed and handles (bf698055 and ecdd9870)
 
     BIN=<new programs> OLD=<45b8896's> SRC=<checkout> outlets/run.sh CASE      # CONTROL=1 leaves the trigger out
 
@@ -8,7 +8,7 @@ It needs root, for a network namespace. The harness is that of `sinks`, with the
 - **Harm:** the app keeps 3 of 107 records that it had acked, for good and in silence. Comparing `rev` does not help, since `deleted` has none.
 - **Promises:** TAP-2; tap.md: "Delivery is at least once".
 - **Trigger:** two clients. Within ten minutes an account has a late ack, is deleted and returns, and has another late ack. The repeat sends `deleted` again, and the node is restarted before all records have followed.
-- **How often:** 2 of 2. **Controls:** no restart; no first late ack (`FIRST=0`).
+- **How often:** 2 of 2. **Controls:** no restart; no first late ack (`FIRST=0`); 45b8896 with the whole trigger.
 - **Cause:** `sweep` (`internal/tap/queue.go`) holds the saved position only while `d.open()`. A doubt that has been answered goes on collecting `later`, deletion included, while the position passes. `doubtLocked` (`doubts.go`) then opens it again with that stale `later`. Starting a closed doubt afresh would mend it.
 - **Command:** `./run.sh rebuild-cut-short`
 
@@ -44,9 +44,18 @@ It needs root, for a network namespace. The harness is that of `sinks`, with the
 - **Commands:** `./run.sh endless-repeat`, with `HOW=deleted`, or with `CLIENTS=1 OVERLAP=1`
 
 ## outlets-6. A late ack is lost if it comes as another account's erasure restarts the hub, and no repeat follows (the rest of sinks-1)
-- **Harm:** the app keeps deleted posts: 2 and 9 of 300, each acked within some 100 to 200 ms of a restart.
+- **Harm:** the app keeps deleted posts: 2 to 9 of 300, whose acks came in a few spans of up to 200 ms. They are still there after ten minutes.
 - **Promise:** tap.md: "If that client acks within ten minutes, each record's newest event comes again".
 - **Trigger:** one node, two clients, the defaults. Connections break over creates, whose deletes overtake them. The acks come on sound connections while erasures end.
-- **How often:** 2 of 2 with 20 erasures, and in a random run (`NODES=1 TIMEOUT=60 FAULTS=erase,returns ./run.sh late-fuzz`). **Control:** no erasure.
+- **How often:** 4 of 4 with 20 erasures, 0 of 2 with one, and probably in a random run (`NODES=1 TIMEOUT=60 FAULTS=erase,returns ./run.sh late-fuzz`). **Control:** no erasure.
 - **Cause:** `serveAcks` (`internal/tap/hub.go`) drops acks while the hub has stopped, and the next ignores them until it has inherited the doubts. Only doubts that are `late` get the repeat after ten minutes. The webhook's `awaitOverdue` tries again, and `/channel` does not.
 - **Command:** `ERASURES=20 FROM=31 ./run.sh ack-in-handover`
+
+## What held
+- sinks-1 to 8 and 10 pass. outlets-1 and 2 showed a third time, on ecdd9870.
+- `hub-moves` on three nodes, through kills, pauses, drains, rolling restarts and erasures. `hidden-recreate` and `deleted-then-erased`.
+- `crowd`, `tail-replay`, `handles-agree`, `tap-handles`, `slow-clients`, `modest-crowd` with `UPDATE=1000`, and two runs of `fuzz`.
+
+## Leads
+- `FAULTS=nodes ./run.sh late-fuzz` left four deleted posts in two runs. Some of those acks may have gone to a dead connection.
+- Not tried: the returns of format 2, and a Jetstream cursor from the minute after a restore. The lag of `replaying-crowd` was not judged, and a run of outlets-5 with the default timeout (`SCALE=20`) was not finished.

@@ -38,3 +38,14 @@ The new cases are in `checker/verify.go` and `apps/lab/returns.go`. Causes are b
 - **How often:** 8 of 8 accounts in 4 of 4 rounds. **Control:** a return at the same host.
 - **Cause:** `applyReturn` (`shard/change/seal.go`) takes keys as left to the mirror only if the purge did not range over `Ops`.
 - **Command:** `APPS returns` (or `returns control`)
+
+## What held
+Upgrades from 45b8896, going back before the raise, and backups, salvages and recoveries across it (four runs of `saga`). 38 node faults under the checker. Flipped bits in new records' rows (`memflip`).
+Returns of 30,000 keys with kills, and `KeepPrivateKeys`. Purges (4 to 16 s). Dropped and swapped relays. Seldom hosts. A deputy without a copy (362 s). A lost canary (2.5 s).
+
+## Leads
+- Not tried: fitness, disk reserves, damage to packs or to a replica's own row, and backlogs of format 1.
+- After a damaged salvage, an account whose takedown was lifted since the backup stayed hidden for four minutes (`SEED=5 ROUNDS=2 OLD=release APPS saga damage big`).
+- `SEED=9 ROUNDS=2 OLD=release APPS story file collections` failed once, and was neither repeated nor traced:
+  - BUG: want 2, got 0 400 {"error":"RepoNotFound","message":"the account is delete: [standing2 hide unerase BACKUP RAISE track hide LIKES=FALSE RECOVER1 track unhide LIKES=TRUE BACKUP post LIKES=FALSE RESTORE] 200 {"did":"did:plc:u45d5wock5y3mbr23q3amdcn","rev":"3n6ojtdh7d722","loaded":false,"records":0,"active":false,"status":"erased","state":"inactive","why":"the account is erased","buffered":0,"re
+  - BUG: want 44 posts and 21 likes: 200 {"posts":{"at://did:plc:rz2ud5chqtijyde55pswbkbb/app.bsky.feed.post/3n6ojrhhamw22":{"likes":20,"reposts":null}},"accounts":{},"collections":{"app.bsky.feed.post":42}}
