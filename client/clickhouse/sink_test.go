@@ -45,6 +45,7 @@ func TestSessionsOnClickHouse(t *testing.T) {
 		"a_failing_view_is_made_again":         (*fixture).remadeView,
 		"a_forgotten_account_leaves_no_text":   (*fixture).forgottenText,
 		"a_views_table_is_found_as_in_26_3":    (*fixture).oddTarget,
+		"so_is_one_in_the_default_database":    (*fixture).viewInTheDefaultDatabase,
 		"no_setting_is_newer_than_26_2":        (*fixture).oldSettings,
 		"a_stop_in_a_batch_is_not_clean":       (*fixture).uncleanStop,
 		"nor_is_a_stop_before_it_is_taken_up":  (*fixture).stopBeforeTakingOver,

@@ -132,12 +132,15 @@ func (s *session) prepareViews(ctx context.Context) (views []string, _ error) {
 	type table struct {
 		Database, Name, UUID, Engine, Settings, Query, Statement string
 		Feeds                                                    [][]string // databases and names
+
+		TargetDatabase string `json:"target_database"`
+		Target         string `json:"target_table"`
 	}
 	seen := map[string]bool{}
 	for names := []string{`(currentDatabase(), 'changes')`}; len(names) > 0; {
 		found, err := query[table](ctx, s.db, `
 			SELECT database, name, uuid, engine, engine_full AS settings, as_select AS query, create_table_query AS statement,
-				arrayMap((d, t) -> [d, t], dependencies_database, dependencies_table) AS feeds
+				arrayMap((d, t) -> [d, t], dependencies_database, dependencies_table) AS feeds, COLUMNS('^target_(database|table)$')
 			FROM system.tables WHERE (database, name) IN [`+strings.Join(names, ", ")+`]`)
 		if err != nil {
 			return nil, err
@@ -149,7 +152,9 @@ func (s *session) prepareViews(ctx context.Context) (views []string, _ error) {
 			if seen[list([]string{t.Database, t.Name})] {
 				views = append(views, t.Query)
 			}
-			if t.Engine == "MaterializedView" {
+			if t.Target != "" {
+				t.Feeds = append(t.Feeds, []string{t.TargetDatabase, t.Target})
+			} else if t.Engine == "MaterializedView" {
 				t.Feeds = append(t.Feeds, targetOf(t.Statement, t.Database, t.Name, t.UUID))
 			}
 			for _, fed := range t.Feeds {

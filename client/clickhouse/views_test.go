@@ -100,6 +100,15 @@ func (f *fixture) datedView() {
 	f.holds("w:1 x:1")
 }
 
+// The embedded server's own database shows no UUIDs, although its views' tables are named after them.
+func (f *fixture) viewInTheDefaultDatabase() {
+	f.database = "default"
+	require.NoError(f, f.newSession().db.createTables(f.Context()))
+	f.sql(`CREATE MATERIALIZED VIEW daily ENGINE = SummingMergeTree ORDER BY record AS SELECT record, sum(sign) AS n FROM changes GROUP BY record`)
+	require.NoError(f, f.write(f.begun(), "1", oneRecord))
+	require.Equal(f, "1", f.sql(`SELECT sum(n) FROM daily`))
+}
+
 func (f *fixture) remadeView() {
 	const view = `CREATE MATERIALIZED VIEW numbers ENGINE = SummingMergeTree ORDER BY k AS SELECT %s(record) AS k, sum(sign) AS n FROM changes GROUP BY k`
 	f.sql(fmt.Sprintf(view, "toInt8"))
@@ -142,6 +151,7 @@ func (f *fixture) oddTarget() {
 		copied, _ := r.GetBody()
 		body, _ := io.ReadAll(copied)
 		assert.NotRegexp(f, "target_(database|table)", string(body))
+		r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte("^target_"), []byte("^absent_"))))
 		if params := r.URL.Query(); params.Has("insert_deduplication_token") {
 			assert.Equal(f, "enable_even_for_bad_queries", params.Get("deduplicate_insert_select"))
 		}
