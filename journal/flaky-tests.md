@@ -191,3 +191,8 @@ The model now also checks directly that a consumer which goes on holds no accoun
 
 `TestOnlyACopyOfAShrunkenClusterWaitsForRemovedAddresses` failed once on a full machine. Its node first named the removed one in `--join` at the restart, so it had made no pledge, and rightly waited.
 By reading, it passed only while the removed node had yet to stop, and answered. The test now names both from the start, stops the removed one, and awaits the pledge. Its assertions are the same.
+
+## A listing past a damaged repo
+
+`TestAListingGoesPastADamagedRepoAndSaysSo` failed on a fast machine, and passed on a full one. It restarted its node before the host's first listing was saved, with that host down for good.
+Such a host now marks answers `unloaded`, and rightly so. The test awaits the saved listing, and its assertions are the same.

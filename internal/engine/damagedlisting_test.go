@@ -1,11 +1,15 @@
 package engine
 
 import (
+	"errors"
 	"io"
+	"strings"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -16,6 +20,7 @@ func TestAListingGoesPastADamagedRepoAndSaysSo(t *testing.T) {
 	network.Hosts = []sim.HostGroup{{Count: 1}}
 	w := newWorld(t, network, quiet, func(c *Config) { c.Shards = 1 })
 	w.converge()
+	w.eventually(w.hasSavedListing)
 	all, _, err := w.node.ListReposByCollection(t.Context(), likes, "", 100)
 	require.NoError(t, err)
 	w.flip(".blob")
@@ -34,4 +39,16 @@ func TestAListingGoesPastADamagedRepoAndSaysSo(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, sound, listed)
 	require.Equal(t, "parked", query.GapsOf(ctx).String())
+}
+
+// hasSavedListing fails while a restart would leave the only host unlisted, and so mark every answer.
+func (w *world) hasSavedListing() error {
+	unsaved := errors.New("the host's listing is not saved")
+	err := w.node.hostRows(0, func(key string, value []byte) {
+		var saved sweep.Saved
+		if strings.HasPrefix(key, "s/") && cbor.Unmarshal(value, &saved) == nil && !saved.Began.IsZero() && !saved.Partial {
+			unsaved = nil
+		}
+	})
+	return errors.Join(err, unsaved)
 }
