@@ -196,3 +196,8 @@ By reading, it passed only while the removed node had yet to stop, and answered.
 
 `TestAListingGoesPastADamagedRepoAndSaysSo` failed on a fast machine, and passed on a full one. It restarted its node before the host's first listing was saved, with that host down for good.
 Such a host now marks answers `unloaded`, and rightly so. The test awaits the saved listing, and its assertions are the same.
+
+## The race detector crashed
+
+`internal/labels` ended once with SIGSEGV inside the race detector, while a synctest bubble ran an `AfterFunc`. By reading Go's runtime, a bubble's timers share one race context, and a timer that is due when it is set runs on its caller's thread. So two threads can use that context at once.
+Those tests now run under the detector as `virtual`'s do: a process each, with one thread. It took 69 s. The other packages with bubbles could still meet this, and none has.

@@ -1,46 +1,39 @@
 # Open leads
 
-`finds/` has the reports of independent, model-run tests, and their scripts. `bugs/` has what is fixed. "xf" marks a bug with an expected-failure test.
+`finds/` has the reports of independent, model-run tests, and their scripts. `bugs/` has each fix, attempt or argument. [Known issues](../docs/known-issues.md) names the open bugs' tests.
 
 ## Open, worst first
 
-- **Lost or wrong:** mends-4 (xf: a recovery loses tracks from before the raise, which writes no rows for them). mends-5 (xf: K168's fix makes some released apps count wrongly). K106's wrong record (xf). K104, K114, K178, K179, K182 (all xf, no fix built). Tap's repeat after its hub moves (xf). K175 and K211 (xf, no new attempt). mends-6, 7 and 8. K107 with neither backup nor log entry. K105 on a volume's snapshot. K103 while the key is unknown. t-clients-1 if a backup runs during the wait. ledger-1 for an idle account.
-- **Unmarked answers:** a node that has had no answer about first listings gives no mark. After `unerase`, labels are served before the pass over `queryLabels`. A recovery's date is the planner's own clock, and the wait for labels rests on it.
-- **Lag:** **K118 still fails** (xf: late timers and round trips move all leads to one node). overload-3 was changed, but must be rerun on eight cores, since the old build passes scaled down. K140 reproduces. K144 to K149 are untraced. The group `heavy`, the drill and `zones.toml` have not run at full load.
-- **Stops:** K120 (xf; going on loses writes in the model), K121, K122, K119 with a machine that is off, K126 on a lone node, K127, K128, K133, ops-6, and 8 s after losing the only node with an app's new version.
-- **Hosts:** K132, K151, K153, K156 (all xf). K150 and K154 in part, K152, K155, K157, L13.
-- **Buckets:** a base is checked every 20 hours. A salvage's damaged manifest keeps all older parts. The requests are not read against each store's documents.
-- **Not examined:** K111, K134, K136, K142, K161, K162, K164, K165, K169, K183, K188 to K192, K195, K196, K210.
+- **Lost or wrong, with a fix left to try:** retest-3 to 8 (`bugs/open-marks-and-salvages.md`), outlets-4 and 6, K104, K179, K182, K103, K107, K105 and mends-8, and a sweep beside an unlisted backup. For retest-8, see whether a recovered shard lacks `Excluded`.
+- **Caused by a fix that stays, since the old bug was worse:** retest-3 and 6, Tap's repeats of over 1 MB, and the private keys that a return brings back (the rest of mends-5 and verify-4).
+- **Fixed in part:** K106, K114, K127, K133, K151, K178, K211. K118 has no false verdicts now, but **its case still fails** scaled down.
+- **An attempt failed:** K120, K169, K175, K191.
+- **Argued, with no code tried:** K119, K121, K122, K126, K134, K136, K140, K142, K161, K162, K164, K165, K183, ledger-1 for an idle account.
+- **Untraced:** K144 to K149, K196, and parts of K188, K190, K192 and K195. Hosts: K132, K150, K152 to K157, L13.
+- **No expected-failure test:** retest-8, mends-8, K105, K114's rest, K118's lag, K133's rest, K136, K140, K183, over two million early tracks, a rollback that forgets an accepted loss, a backup under a slow clock, and seed 4419169.
 
-## Testers' leads
+## The last check
 
-- One recorded run stalled until `trust-disk` (K122), and its checker's later flags were not traced. Jumping clocks misorder search. A dropped relay's takedowns linger. `drain` hangs on a broken link.
-- Some announced deletions stay unpurged for minutes, mostly after a restart. Jetstream sends the deletes that a hidden, unloaded account commits.
-- The checked upgrade had three lags of 11 to 16 s, on shared cores.
+| Check | On | Result |
+|---|---|---|
+| Every group but `heavy`, on a full machine | ecdd9870 | 234 of 246 pass. K06, K14, K29, K104, K120, K120-record, K121, K132, K140 and reads-18 show their open bugs. outside-4 showed a new one, and passes since. backup-4 cannot set its scene (`bugs/erasure-drops-the-backlogs-of-format-1.md`). |
+| Seeds 4419000 to 4419999 | The last product code | 999 pass. In 4419169 a host refused one `subscribeRepos`. Six repeats passed, and it is untraced. |
+| Recorded faults, and an upgrade | The same | `finds/closing.md` |
+| The demo from a clean clone; four releases' example apps compile | The same | Pass |
+| What the fixes cost | | `cost-of-the-fixes-since-the-fourth-release.md` |
 
-## Fixed, but not yet tried by a new tester
+**Not run:** `heavy`, the drill and `zones.toml` at full load; a record at full load; `go test` on two cores; the sink on a long-term release of ClickHouse.
 
-Everything after c94cad89: mixed restores, the filling of salvages, the check of a base, lists and their age, the backlinks' version at the raise, Tap's repeats, snapshots of volumes, crowds of readers, the scrub of app rows, handles, ranks of clients, and mends-1 to 3. Also ClickHouse's changes, Tap's resumed ids, deputies, wrong clocks and the pages.
+## Fixed, but given no half hour by a new tester
 
-Several of these tests were never seen failing without their fix: those of mends-1 to 3, t-clients-1, K154, ledger-6, app rows and `pace`, two in `jetstream`, five of recovery, and seven of voters.
+Everything after ecdd9870. Also fitness, disks' reserves, format 1's backlogs, format 2's returns, damage to packs and to a replica's own row, and a recovery on a wrong clock.
+The tests of rescue-7 to 10, audit-2, 4 and 5, standstills, the 2 s stall and ClickHouse's `default` were never seen failing without their fix.
 
-## Changed tests
+## Leads
 
-[The second reading](finds/second-reading.md) found ten weaker. The labels' test and `linkCut` are mended. `TestAPurgedPersonIsNeitherServedNorKept` should search for all but the sealed keys before its jump of eight days. `TestZoneSeeds` wipes one of five copies again, but needs the zone back and `trust-disk`, which the last release did not.
-
-## Tests that have failed by chance
-
-- `replica.TestANodeCanBeAddedWhileMostDisksAreFull`: "more disks than needed spent their reserve", in about 6 of 9,600 runs. Untraced.
-- `upgrades.TestAnErasureWaitsForTheBacklogsOfFormat1`: once, waiting for the wipe. The real disk was nearly full then, which would explain it. About 60 later runs passed.
-
-## Not yet run
-
-1,000 fresh seeds. Any whole group of cases on the newest code: on 111da61e, `orders`, `buckets` and `answers` passed, as did 50 runs of `fuzz`. In `sync` and `reports`, K06 and K29 fail as before, and backup-3 failed in its set-up. A checked upgrade on the newest code (`ops/checker/run.sh`; it passed on 111da61e). The cost of any fix but the bucket's. The sink on a long-term release of ClickHouse.
-
-## By reading
-
-- `layout.Present`, `Recovered.Accepted`, the call `restore.presents` and some optional fields of backups are used before the raise.
-- `Shard.VersionIn` does not know the state row's `Hosted` and `TakenDownAt`.
-- The pass over `queryLabels` begins again when its follower moves. feeds-9 is not fixed.
-- A flood of `/restartz` counts against everybody's sockets.
-- `TestRequestsOfAFrozenNodeAreNotRefused` only calls its mock. Some tests take bytes from `crypto/rand`. `ExpectFailure` has no time limit.
+- Random node faults left a Tap app with four deleted posts, which may be the harness's doing. One run with a backlog raised flags on Jetstream and rankings that were not traced.
+- A lifted takedown lingers for five minutes after a restore. One moved and deleted account fails apps' reads for minutes after a recovery.
+- Retractions come up to 47 s late while a history is read again. `live` was true after 21 silent seconds. Jumping clocks misorder search.
+- With `--replicas 1`, a volume's snapshot serves old data once a peer answers.
+- By reading: `restore.presents` and some optional fields of backups and of `hosts.report` are used before the raise. A flood of `/restartz` counts against everybody's sockets. Crowds with the password can starve the sinks. A stale `Top` has no `partial`.
+- `TestZoneSeeds` needs `trust-disk` for five copies, which the last release did not. Two waits of `TestARestoreKeepsWhatTheMirrorLastKnew` and one of `TestLatestOrderSeeds` gained 5 s, since they raced timers of the product.
