@@ -24,3 +24,15 @@ The scripts drew a new seed for each run, and `burst/wide` had 41901 to 41903. T
 
 The release's first load waited 25 s for the host's CPUs. Without that run, **a loaded record takes about 7% more CPU.** Which fix costs that is not traced.
 The greatest lag was higher in two runs, which were also the two that waited longest for the host. All six runs of `burst/wide` failed its 75% of commits that count, and nothing else.
+
+## At fc189fb4
+
+This has the checksums of records. Only the load was run again, on another such machine.
+
+| Measure | 45b8896 | fc189fb4 |
+|---|---|---|
+| Thousands of records a second | 739, 1,158, 1,127 | 1,297, 884, 1,130 |
+| CPU for a record, in µs | 17.3, 12.9, 13.9 | 13.5, 14.2, 13.7 |
+| Bytes written for a record | 347, 335, 343 | 337, 327, 336 |
+
+Each median lies inside the release's range, so these runs neither confirm the 7% nor rule it out.
