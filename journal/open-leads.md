@@ -10,7 +10,7 @@
 - **An attempt failed:** K120, K169, K175, K191.
 - **Argued, with no code tried:** K119, K121, K122, K126, K134, K136, K140, K142, K161, K162, K164, K165, K183, ledger-1 for an idle account.
 - **Untraced:** K144 to K149, K196, and parts of K188, K190, K192 and K195. Hosts: K132, K150, K152 to K157, L13.
-- **No expected-failure test:** retest-8, mends-8, K105, K114's rest, K118's lag, K133's rest, K136, K140, K183, over two million early tracks, a rollback that forgets an accepted loss, a backup under a slow clock, and seed 4419169.
+- **No expected-failure test:** retest-8, closing-1, mends-8, K105, K114's rest, K118's lag, K133's rest, K136, K140, K183, over two million early tracks, a rollback that forgets an accepted loss, a backup under a slow clock, and seed 4419169.
 
 ## The last check
 
@@ -18,7 +18,7 @@
 |---|---|---|
 | Every group but `heavy`, on a full machine | ecdd9870 | 234 of 246 pass. K06, K14, K29, K104, K120, K120-record, K121, K132, K140 and reads-18 show their open bugs. outside-4 showed a new one, and passes since. backup-4 cannot set its scene (`bugs/erasure-drops-the-backlogs-of-format-1.md`). |
 | Seeds 4419000 to 4419999 | The last product code | 999 pass. In 4419169 a host refused one `subscribeRepos`. Six repeats passed, and it is untraced. |
-| Recorded faults, and an upgrade | The same | `finds/closing.md` |
+| Recorded faults, and an upgrade | The same | Four upgrades and a run with single faults pass. **All four runs with overlapping faults fail:** K122, a status that omits `trust-disk` (closing-1), and untraced flags on ACC-9 and RATE-8. None showed a lost write or a wrong record. See `finds/closing.md`. |
 | The demo from a clean clone; four releases' example apps compile | The same | Pass |
 | What the fixes cost | | `cost-of-the-fixes-since-the-fourth-release.md` |
 
