@@ -22,7 +22,9 @@
 | The demo from a clean clone; four releases' example apps compile | The same | Pass |
 | What the fixes cost | | `cost-of-the-fixes-since-the-fourth-release.md` |
 
-**Not run:** `heavy`, the drill and `zones.toml` at full load; a record at full load; `go test` on two cores; the sink on a long-term release of ClickHouse.
+`heavy` ran once, on the last code: overload-1 passes, overload-3 passes, K118 fails.
+
+**Not run:** the drill and `zones.toml` at full load; a record at full load; `go test` on two cores; the sink on a long-term release of ClickHouse.
 
 ## Fixed, but given no half hour by a new tester
 
