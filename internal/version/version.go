@@ -15,10 +15,12 @@ const (
 	PacksInColumns = 5
 	// Sixth adds the rows and calls that keep orders, recoveries and takedowns safe.
 	Sixth = 6
+	// Seventh is the version that the next release brings.
+	Seventh = 7
 )
 
 // Oldest and Newest bound this program's range. Oldest must not pass the last release's Newest.
-const Oldest, Newest = First, Sixth
+const Oldest, Newest = First, Seventh
 
 // Range is the versions at which a node can work.
 type Range struct {
