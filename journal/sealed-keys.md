@@ -36,3 +36,13 @@ What a load writes can be made again, so it need not be kept. Two more signs sho
 **No rule is exact for every released app.** One app notes each commit in a key, and another each status. Neither touches its key in a purge or a load. The mirror sees the same calls, and the first wants its key back while the second does not.
 The key comes back, since an app can be rebuilt and a lost key cannot. The last of `returnStories` shows that, and is expected to fail.
 In the other direction, a key that a load does write, such as the date of first sight, starts anew without the option, as it did in the release.
+
+## No guess at all (verify-4)
+
+The rule above watched each app through its purge and its return, learnt the shapes of its keys, and still gave two of ten test apps a key that made them wrong. Each new sign had bred another exception.
+So the table's second row now holds: an app starts from nothing unless it sets `KeepPrivateKeys`. Nothing is inferred, both wrong apps are right, and about 140 lines are gone.
+
+- **The price** is K168's app, which loses its key unless it asks. That loss is not silent: the return logs the app and the account, if any key was left.
+- **Every app's keys are still sealed.** Deleting them at the purge would be as simple, but then a return could not tell that it drops something, and an app that sets the option within the week would get nothing.
+- A seal of format 6 may end in the set of apps that had not read their purge. It is passed over, and an older program reads its absence as an empty set.
+- Keys that a purge writes need no deleting of their own: they lie under the retired ID, and a merge drops them with the rest.

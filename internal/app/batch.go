@@ -22,7 +22,6 @@ type Batch struct {
 	log   func(item []byte)
 	now   time.Time
 	err   error
-	use   *Use // nil unless the change is watched
 }
 
 // NewBatch returns a batch that writes rows to draft and items to log.
@@ -38,19 +37,12 @@ func Failure(b *Batch) error { return b.err }
 
 // Get returns the value of a key that is private to this repo, or nil. It sees
 // every earlier write for the repo, this batch's included.
-func (b *Batch) Get(key []byte) []byte {
-	value := b.draft.Get(b.space, key)
-	if value != nil {
-		b.use.note(key, keyRead)
-	}
-	return value
-}
+func (b *Batch) Get(key []byte) []byte { return b.draft.Get(b.space, key) }
 
 // Put sets a private key.
 func (b *Batch) Put(key, value []byte) {
 	if b.fits(key, value) {
 		b.draft.Put(b.space, key, present(value))
-		b.use.note(key, keyPut)
 	}
 }
 
@@ -58,7 +50,6 @@ func (b *Batch) Put(key, value []byte) {
 func (b *Batch) Delete(key []byte) {
 	if b.fits(key, nil) {
 		b.draft.Put(b.space, key, nil)
-		b.use.note(key, keyDeleted)
 	}
 }
 
@@ -74,7 +65,6 @@ func (b *Batch) Index(key, value []byte) {
 func (b *Batch) Unindex(key []byte) {
 	if b.fits(key, nil) {
 		b.draft.Index(b.space, key, nil)
-		b.use.noteShared()
 	}
 }
 
@@ -85,7 +75,6 @@ func (b *Batch) Lookup(key []byte) []byte { return b.draft.Indexed(b.space, key)
 func (b *Batch) Add(key []byte, delta int64) {
 	if b.fits(key, nil) {
 		b.draft.Add(b.space, key, delta)
-		b.use.noteShared()
 	}
 }
 
@@ -93,7 +82,6 @@ func (b *Batch) Add(key []byte, delta int64) {
 func (b *Batch) AddUntil(key []byte, delta int64, until time.Time) {
 	if b.fits(key, nil) {
 		b.draft.AddUntil(b.space, key, delta, until, b.now)
-		b.use.noteShared()
 	}
 }
 
@@ -102,7 +90,6 @@ func (b *Batch) AddUntil(key []byte, delta int64, until time.Time) {
 func (b *Batch) Append(item []byte) {
 	if b.fits(nil, item) {
 		b.log(item)
-		b.use.noteShared()
 	}
 }
 

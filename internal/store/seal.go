@@ -17,17 +17,13 @@ type Seal struct {
 	DID           string
 	Until         actor.Time // 0 if the keys are no longer whole, and only wait to be dropped
 	Announcer     string     // see [actor.State.DeletedBy]
-	// Unread has the apps whose purge did not read the records.
-	Unread actor.AppSet
 }
 
+// code passes over a last field, which format 6 has in some seals.
 func (s *Seal) code(c *codec.Codec) {
 	codec.Numbers(c, &s.Retired)
 	codec.Numbers(c, &s.Until)
 	codec.Texts(c, &s.DID, &s.Announcer)
-	if s.Unread != "" || len(c.In) > 0 {
-		codec.Texts(c, &s.Unread)
-	}
 }
 
 func (s *Seal) encode() []byte {

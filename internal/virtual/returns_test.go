@@ -1,16 +1,17 @@
 package virtual
 
 import (
+	"bytes"
 	"context"
+	"log/slog"
+	"sync/atomic"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/query"
-	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
@@ -30,8 +31,12 @@ func (m *mirror) writeNoted() {
 }
 
 func (m *mirror) purgeAndReturn(apply func(*app.Change, *app.Batch)) {
+	m.purgeAndReturnKeeping(false, apply)
+}
+
+func (m *mirror) purgeAndReturnKeeping(keys bool, apply func(*app.Change, *app.Batch)) {
 	k := keeper{m, m.people[0]}
-	m.cfg.Apps = []app.Config{{Name: "notes", Version: 1, App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
+	m.cfg.Apps = []app.Config{{Name: "notes", Version: 1, KeepPrivateKeys: keys, App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {
 		if c.DID == k.p.DID {
 			apply(c, b)
 		}
@@ -79,17 +84,51 @@ func countRecords(key func(path string) []byte) func(*app.Change, *app.Batch) {
 	}
 }
 
+func countCommits(c *app.Change, b *app.Batch) {
+	if c.Kind == app.Commit {
+		addStroke(b, noted)
+	}
+	for op := range c.Ops {
+		b.Add(noted, pick[int64](op.Action == atp.Delete, -1, 1))
+	}
+}
+
+// keyWarnings is a log that counts the lines which name the option.
+type keyWarnings struct{ atomic.Int32 }
+
+func (w *keyWarnings) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("KeepPrivateKeys")) {
+		w.Add(1)
+	}
+	return len(line), nil
+}
+
+func (m *mirror) countWarningsOfKeys() *keyWarnings {
+	w := new(keyWarnings)
+	m.cfg.Logger = slog.New(slog.NewTextHandler(w, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	return w
+}
+
 func returnStories() []story {
-	return []story{{"it counts live commits, which no load gives back", func(m *mirror) {
+	return []story{{"it counts live commits, which no load gives back, and keeps its keys", func(m *mirror) {
+		warnings := m.countWarningsOfKeys()
+		m.purgeAndReturnKeeping(true, countCommits)
+		require.Equal(m.t, notes{"I", 1, 0}, m.notes())
+		require.Zero(m.t, warnings.Load())
+	}}, {"it counts live commits, and is told that it has lost its key", func(m *mirror) {
+		warnings := m.countWarningsOfKeys()
+		m.purgeAndReturn(countCommits)
+		require.Equal(m.t, notes{"", 1, 0}, m.notes())
+		require.EqualValues(m.t, 1, warnings.Load())
+	}}, {"it deletes its key in the purge, and is told nothing", func(m *mirror) {
+		warnings := m.countWarningsOfKeys()
 		m.purgeAndReturn(func(c *app.Change, b *app.Batch) {
-			if c.Kind == app.Commit {
-				addStroke(b, noted)
-			}
-			for op := range c.Ops {
-				b.Add(noted, pick[int64](op.Action == atp.Delete, -1, 1))
+			if countCommits(c, b); c.Kind == app.Purge {
+				b.Delete(noted)
 			}
 		})
-		require.Equal(m.t, notes{"I", 1, 0}, m.notes())
+		require.Equal(m.t, notes{"", 1, 0}, m.notes())
+		require.Zero(m.t, warnings.Load())
 	}}, {"it indexes each account once", func(m *mirror) {
 		m.purgeAndReturn(func(_ *app.Change, b *app.Batch) {
 			if b.Get(noted) == nil {
@@ -121,8 +160,7 @@ func returnStories() []story {
 		require.Equal(m.t, notes{"", 1, 0}, m.notes())
 	}}, {"its keys do not show which records they stand for", func(m *mirror) {
 		m.purgeAndReturn(countRecords(func(path string) []byte { return pick(path == string(noted), noted, []byte("other")) }))
-		got := m.notes()
-		testenv.ExpectFailure(m.t, func(t assert.TestingT) { assert.Empty(t, got.private) })
+		require.Empty(m.t, m.notes().private)
 	}}, {"it takes back what its key says that it has counted", func(m *mirror) {
 		m.purgeAndReturn(func(c *app.Change, b *app.Batch) {
 			if counted := b.Get(noted) != nil; c.Kind == app.Purge && counted {
@@ -150,13 +188,12 @@ func returnStories() []story {
 			}
 		})
 		require.Zero(m.t, m.notes())
-	}}, {"it notes a passing state just as the first notes its commits", func(m *mirror) {
+	}}, {"it notes a passing state just as another notes its commits", func(m *mirror) {
 		m.purgeAndReturn(func(c *app.Change, b *app.Batch) {
 			if c.Kind == app.Status {
 				b.Put(noted, []byte(c.Status))
 			}
 		})
-		got := m.notes()
-		testenv.ExpectFailure(m.t, func(t assert.TestingT) { assert.Zero(t, got) })
+		require.Zero(m.t, m.notes())
 	}}}
 }

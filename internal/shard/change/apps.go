@@ -50,16 +50,12 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 				failure = p.appendItem(&out, item)
 			}
 		})
-		own := change
-		var err error
-		switch app.Begin(batch, &own); {
-		case change.Kind == app.Purge:
-			err = p.applyPurge(a, &own, batch)
-		case returns:
-			err = p.applyReturn(a, &own, batch, draft, seal)
-		default:
-			err = s.Apps.Apply(p.ctx, a, &own, batch)
+		if returns {
+			p.giveBack(a, draft, seal)
 		}
+		own := change
+		app.Begin(batch, &own)
+		err := s.Apps.Apply(p.ctx, a, &own, batch)
 		if own := errors.Join(failure, draft.Err()); own != nil {
 			return own
 		}

@@ -43,31 +43,13 @@ func givesBack(seal store.Seal, base *actor.State) bool {
 	return seal.Until != 0 && (seal.Announcer == "" || seal.Announcer != base.Host)
 }
 
-func (p *Prepared) applyPurge(a *apps.Version, c *app.Change, b *app.Batch) error {
-	use := app.Watch(b, c)
-	err := p.shard.Apps.Apply(p.ctx, a, c, b)
-	if p.seal == nil || !a.KeepsKeys() {
-		use.DeleteSpent()
+// giveBack starts an app with its sealed keys if it has asked for them. Any other counts on starting from nothing.
+func (p *Prepared) giveBack(a *apps.Version, draft *layers.Draft, seal store.Seal) {
+	for name, value := range draft.Sealed(p.shard.View, layers.Space{App: a.ID(), Repo: seal.Retired}) {
+		if !a.KeepsKeys() {
+			p.shard.Apps.WarnOfDroppedKeys(a, seal.DID)
+			return
+		}
+		draft.Put(layers.Space{App: a.ID(), Repo: draft.Repo}, name, value)
 	}
-	if p.seal != nil && !use.ReadOps {
-		p.seal.Unread = p.seal.Unread.With(a.ID())
-	}
-	return err
-}
-
-// applyReturn gives an app its sealed keys. Unless it has asked for all, it may count on starting from nothing.
-// So it does, and then gets the keys that the records have not made again.
-func (p *Prepared) applyReturn(a *apps.Version, c *app.Change, b *app.Batch, draft *layers.Draft, seal store.Seal) error {
-	sealed := layers.Space{App: a.ID(), Repo: seal.Retired}
-	if a.KeepsKeys() {
-		draft.Inherit(p.shard.View, sealed, func([]byte) bool { return false })
-		return p.shard.Apps.Apply(p.ctx, a, c, b)
-	}
-	use := app.Watch(b, c)
-	err := p.shard.Apps.Apply(p.ctx, a, c, b)
-	// An app that reads records, but not a purge's, has left their keys to the mirror. Some of those records may be gone.
-	if leftToMirror := use.ReadOps && seal.Unread.Has(a.ID()); err == nil && !leftToMirror {
-		draft.Inherit(p.shard.View, sealed, use.Outdates)
-	}
-	return err
 }

@@ -2,6 +2,7 @@ package layers
 
 import (
 	"bytes"
+	"iter"
 
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
@@ -16,18 +17,20 @@ func EndSeal(w *store.Writes, s store.Seal) {
 	putOpenRow(w, nil, &kv.Row{Key: Space{}.start(nil, kindPurged).U32(s.Retired), Deleted: true})
 }
 
-// Inherit copies the private keys that an app has under a retired ID to the draft's repo, but for those that are outdated.
-func (d *Draft) Inherit(v store.View, from Space, outdated func(name []byte) bool) {
-	prefix := from.private(nil, nil)
-	for span, more := (kv.Span{Lo: prefix, Hi: prefix.End()}), true; more && d.err == nil; {
-		page, err := readRows(v, from, span)
-		d.fail(err)
-		for _, row := range page {
-			if span.Lo = kv.After(row.Key); !row.Deleted && !outdated(row.Key[len(prefix):]) {
-				d.Put(Space{App: from.App, Repo: d.Repo}, row.Key[len(prefix):], row.Value)
+// Sealed yields the private keys that an app has under a retired ID. If they cannot be read, the draft fails.
+func (d *Draft) Sealed(v store.View, from Space) iter.Seq2[[]byte, []byte] {
+	return func(yield func(name, value []byte) bool) {
+		prefix := from.private(nil, nil)
+		for span, more := (kv.Span{Lo: prefix, Hi: prefix.End()}), true; more && d.err == nil; {
+			page, err := readRows(v, from, span)
+			d.fail(err)
+			for _, row := range page {
+				if span.Lo = kv.After(row.Key); !row.Deleted && !yield(row.Key[len(prefix):], row.Value) {
+					return
+				}
 			}
+			more = len(page) > 0
 		}
-		more = len(page) > 0
 	}
 }
 
