@@ -68,13 +68,23 @@ func TestConsumersOfFormats4And5GoOnFromTheirCursors(t *testing.T) {
 	}
 }
 
+// In the fifth release's, Tap has acked the load and a part of the traffic.
+func TestConsumersOfFormat6GoOnFromTheirCursors(t *testing.T) {
+	t.Parallel()
+	consumersGoOn(t.Context(), t, copyNode(t, "testdata/consumers-6"), "testdata/consumers-6")
+}
+
+// savedConsumer is what a consumer has saved.
+type savedConsumer struct {
+	Cursor string
+	Held   map[string]heldRepo
+}
+
 // consumersFixture is the mirror's repos, and what each consumer has saved.
 type consumersFixture struct {
 	Repos     map[string]heldRepo
-	Consumers map[string]struct {
-		Cursor string
-		Held   map[string]heldRepo
-	}
+	Consumers map[string]savedConsumer
+	Tap       map[string]map[string]string // the CIDs that it has acked, by DID and path
 }
 
 func readConsumersFixture(t *testing.T, from string) (fixture consumersFixture) {
@@ -141,6 +151,12 @@ func consumersGoOn(ctx context.Context, t *testing.T, dir, from string) {
 	defer conn.Close()
 	require.NoError(t, conn.SetReadDeadline(time.Now().Add(testenv.Patience)))
 	ids, cids, sums := map[uint64]bool{}, map[string]string{}, map[string]uint32{}
+	for did, records := range fixture.Tap {
+		for path, cid := range records {
+			cids[did+path] = cid
+			sums[did] += digest(path, cid)
+		}
+	}
 	for behind := true; behind; {
 		var event struct {
 			ID     uint64

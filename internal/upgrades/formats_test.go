@@ -7,18 +7,16 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -37,14 +35,14 @@ import (
 	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
 	"github.com/larkfeed/atmirror/larkfeed"
-	"github.com/larkfeed/atmirror/sim"
 )
-
-var writeFormat = flag.String("write-format", "", "write a data directory to testdata/formats/NAME; once released it never changes")
 
 // contents is what a stored mirror must serve.
 type contents struct {
 	Larkfeed int               // its version
+	AllApps  bool              `json:",omitempty"`
+	Chosen   bool              `json:",omitempty"`
+	Labelers []string          `json:",omitempty"`
 	Replies  map[string]string // a digest of the reply to each GET
 	Feed     []string          // the changes that its consumer has not acknowledged, sorted
 }
@@ -60,10 +58,16 @@ func withLarkfeedVersion(dir string, version int) atmirror.Config {
 	return atmirror.Config{Dir: dir, Apps: []atmirror.AppConfig{*app}, Routes: larkfeed.Routes}
 }
 
-func TestOpensReleasedData(t *testing.T) {
-	if *writeFormat != "" {
-		writeFixture(t, filepath.Join("testdata", "formats", *writeFormat))
+func (c contents) config(dir string) atmirror.Config {
+	cfg := withLarkfeedVersion(dir, c.Larkfeed)
+	if c.AllApps {
+		cfg = withAllApps(dir)
 	}
+	cfg.Chosen, cfg.Labelers = c.Chosen, c.Labelers
+	return cfg
+}
+
+func TestOpensReleasedData(t *testing.T) {
 	fixtures, err := filepath.Glob("testdata/formats/*")
 	require.NoError(t, err)
 	require.NotEmpty(t, fixtures)
@@ -93,7 +97,7 @@ func TestRestoresAReleasedBackup(t *testing.T) {
 // Each release made its chain of the node in testdata/formats: first before the traffic, and last at the end.
 func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 	t.Parallel()
-	for _, format := range []string{"2", "3", "4", "5"} {
+	for _, format := range []string{"2", "3", "4", "5", "6", "6-chosen"} {
 		t.Run(format, func(t *testing.T) {
 			t.Parallel()
 			chain, err := backup.OpenChain("testdata/backup-" + format + "/changes.backup")
@@ -103,17 +107,17 @@ func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 			require.NoError(t, errors.Join(chain.VerifyBases(), chain.WriteWhole(&whole)))
 			dir, want := t.TempDir(), contentsOf(t, "testdata/formats/"+format)
 			require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, NoExclusions: true, Logger: slog.New(slog.DiscardHandler)}, &whole))
-			engine := startOffline(t.Context(), t, withLarkfeedVersion(dir, want.Larkfeed))
+			engine := startOffline(t.Context(), t, want.config(dir))
 			want.requireReplies(t, engine)
 			requireResumed(t, engine, want.Feed)
 		})
 	}
 }
 
-// The fourth release wrote the same chain to a bucket, whose objects are in the zip file.
+// From the fourth on, each release wrote the same chain to a bucket, whose objects are in the zip file.
 func TestRestoresAReleasedBucket(t *testing.T) {
 	t.Parallel()
-	for _, format := range []string{"4", "5"} {
+	for _, format := range []string{"4", "5", "6", "6-chosen"} {
 		t.Run(format, func(t *testing.T) {
 			t.Parallel()
 			objects, err := zip.OpenReader("testdata/backup-" + format + "/bucket.zip")
@@ -128,7 +132,7 @@ func TestRestoresAReleasedBucket(t *testing.T) {
 			require.NoError(t, engine.Restore(t.Context(), engine.Config{
 				Dir: dir, FS: vfs.Default, CacheBytes: 1 << 20, RestoreFrom: "s3://backups/mirror", Backups: backup.Schedule{Open: store.Open}, Logger: slog.New(slog.DiscardHandler),
 			}))
-			restored := startOffline(t.Context(), t, withLarkfeedVersion(dir, want.Larkfeed))
+			restored := startOffline(t.Context(), t, want.config(dir))
 			want.requireReplies(t, restored)
 			requireResumed(t, restored, want.Feed)
 		})
@@ -144,7 +148,7 @@ func requireResumed(t *testing.T, engine *atmirror.Engine, want []string) {
 	got := backlog(t, engine, len(want)+1)
 	for _, change := range want {
 		i := slices.Index(got, change)
-		require.GreaterOrEqual(t, i, 0, change)
+		require.GreaterOrEqual(t, i, 0, "%s is not in %q", change, got)
 		got = slices.Delete(got, i, i+1)
 	}
 	for _, change := range got {
@@ -193,7 +197,7 @@ func (c contents) requireReplies(t *testing.T, engine *atmirror.Engine) {
 // servesContents checks a node's answers as soon as it is ready, and again once its upgrade has ended.
 func servesContents(ctx context.Context, t *testing.T, dir, fixture string) {
 	want := contentsOf(t, fixture)
-	engine := startOffline(ctx, t, withLarkfeedVersion(dir, want.Larkfeed))
+	engine := startOffline(ctx, t, want.config(dir))
 	want.requireReplies(t, engine)
 	require.Equal(t, want.Feed, backlog(t, engine, len(want.Feed)))
 	awaitUpgrade(t, engine)
@@ -213,12 +217,16 @@ func awaitUpgrade(t *testing.T, engine *atmirror.Engine) {
 	})
 }
 
+// mark is left out of a reply, since a node that reaches nobody may well say that it lacks something.
+var mark = regexp.MustCompile(`,"partial":\[[^]]*\]`)
+
 func reply(t *testing.T, engine *atmirror.Engine, path string) string {
 	res, err := http.Get("http://" + engine.Addr() + path)
 	require.NoError(t, err)
 	defer res.Body.Close()
 	body, err := io.ReadAll(res.Body)
 	require.NoError(t, err)
+	body = mark.ReplaceAll(body, nil)
 	return fmt.Sprintf("%d %d %.8x", res.StatusCode, len(body), sha256.Sum256(body))
 }
 
@@ -247,42 +255,4 @@ func backlog(t *testing.T, engine *atmirror.Engine, atLeast int) (changes []stri
 	}
 	slices.Sort(changes)
 	return changes
-}
-
-func writeFixture(t *testing.T, dir string) {
-	require.NoDirExists(t, dir)
-	network := sim.Config{Seed: 1, Repos: sim.ReposConfig{Count: 8, MaxRecords: 200, Active: 4}}
-	network.Traffic = []sim.Phase{{Rate: 40, For: sim.Duration(time.Second)}}
-	m := mirrortest.Start(t, network, withLarkfeedVersion(filepath.Join(dir, "node"), larkfeed.Config.Version))
-	backlog(t, m.Engine, 0)
-	require.NoError(t, m.Net.Play(t.Context()))
-	require.NoError(t, m.Net.Inject(sim.Fault{Kind: "deactivate", Repo: "1"}))
-	require.NoError(t, m.Net.Inject(sim.Fault{Kind: "delete", Repo: "2"}))
-	m.Converge()
-
-	paths := []string{"/xrpc/com.atproto.sync.listRepos"}
-	for i := range m.Net.NumRepos() {
-		repo := m.Net.Repo(i)
-		paths = append(paths, "/xrpc/com.atproto.sync.getRepo?did="+repo.DID(), "/xrpc/com.atproto.sync.getRepoStatus?did="+repo.DID())
-		records, _ := repo.Records(repo.State().Rev)
-		seen := map[string]bool{}
-		for r := range records {
-			if seen[r.Collection] {
-				continue
-			}
-			seen[r.Collection] = true
-			paths = append(paths, "/larkfeed/counts?collection="+r.Collection+"&post="+url.QueryEscape(string(r.Subject)))
-			if word, _, _ := strings.Cut(string(r.Text), " "); word != "" {
-				paths = append(paths, "/larkfeed/search?q="+url.QueryEscape(word))
-			}
-		}
-	}
-	want := contents{Larkfeed: larkfeed.Config.Version, Replies: map[string]string{}, Feed: backlog(t, m.Engine, 0)}
-	for _, path := range paths {
-		want.Replies[path] = reply(t, m.Engine, path)
-	}
-	require.NoError(t, m.Close())
-	text, err := json.MarshalIndent(want, "", " ")
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "contents.json"), append(text, '\n'), 0o644))
 }
