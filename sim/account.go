@@ -25,7 +25,7 @@ type standing struct {
 // identity is what a DID document says.
 type identity struct {
 	host, keyNumber, handleNumber int
-	tombstoned                    bool
+	tombstoned, mldsa             bool
 }
 
 // formerHost is what an account left behind when it migrated.
@@ -108,6 +108,15 @@ const p256Every = 100
 
 func (n *Network) key(index, number int) wire.Key {
 	return wire.NewKey(index%p256Every == 7, n.cfg.Seed, saltKey, uint64(index), uint64(number))
+}
+
+// keyOf returns the key that an identity names.
+func (n *Network) keyOf(index int, id identity) wire.Key {
+	key := n.key(index, id.keyNumber)
+	if id.mldsa {
+		return key.AsMLDSA()
+	}
+	return key
 }
 
 func (n *Network) plcDID(index int) string {

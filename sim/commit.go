@@ -70,6 +70,13 @@ func planUsual(a *account, d *draft, at time.Time) {
 func planPost(a *account, d *draft, at time.Time)   { d.create(a, repo.Post, at) }
 func planDelete(a *account, d *draft, at time.Time) { d.change(a, 0, at) }
 
+func planOdd(odd repo.Oddity) plan {
+	return func(a *account, d *draft, at time.Time) {
+		d.head.rev = odd.Mark(d.head.rev)
+		planPost(a, d, at)
+	}
+}
+
 func planProfile(_ *account, d *draft, _ time.Time) {
 	d.ops = append(d.ops, repo.Op{Key: repo.ProfileKey, Rev: d.head.rev})
 }
@@ -250,9 +257,12 @@ func init() {
 			m.tooBig, m.ops, m.records, m.nodes = true, nil, nil, nil
 		}},
 		"odd-record": {harmless: true, plan: func(a *account, d *draft, at time.Time) {
-			d.head.rev = repo.Oddity(1 + len(a.events)%int(repo.NumOddities)).Mark(d.head.rev)
-			planPost(a, d, at)
+			planOdd(repo.Oddity(1+len(a.events)%int(repo.NumOddities)))(a, d, at)
 		}},
+		"float-record": {harmless: true, plan: planOdd(repo.Floats)},
+		"big-record":   {plan: planOdd(repo.Big)},
+		"huge-record":  {plan: planOdd(repo.Huge), frames: drop},
+		"new-fields":   {harmless: true, spoil: func(d *draft) { d.message.newFields = true }},
 		"fast-clock": {harmless: true, plan: func(a *account, d *draft, at time.Time) {
 			d.head.rev = a.nextRev(at.Add(3 * time.Minute))
 			planPost(a, d, at)

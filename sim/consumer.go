@@ -163,6 +163,12 @@ func (c *consumer) answerPings() {
 func (c *consumer) stream(ctx context.Context) {
 	n, buf := c.relay.net, make([]frame, batchFrames)
 	var message []byte
+	var cursorDue <-chan time.Time
+	if every := n.cfg.Relay.CursorEvery; every > 0 {
+		ticker := time.NewTicker(every.D())
+		defer ticker.Stop()
+		cursorDue = ticker.C
+	}
 	for c.stalled.Load() == nil && ctx.Err() == nil {
 		frames, w, grown := c.relay.log.read(c.pos, buf)
 		late := n.outages.of("relay-late")
@@ -192,6 +198,10 @@ func (c *consumer) stream(ctx context.Context) {
 		if len(frames) == 0 {
 			select {
 			case <-grown:
+			case <-cursorDue:
+				if c.sendCursor() != nil {
+					return
+				}
 			case <-ctx.Done():
 			}
 			continue
@@ -214,6 +224,14 @@ func (c *consumer) stream(ctx context.Context) {
 		}
 	}
 	<-ctx.Done()
+}
+
+func (c *consumer) sendCursor() error {
+	number, atEnd := c.relay.log.reached(c.pos)
+	if !atEnd || c.stalled.Load() != nil {
+		return nil
+	}
+	return c.socket.WriteMessage(websocket.BinaryMessage, cursorFrame().appendTo(nil, number+c.offset))
 }
 
 func (c *consumer) fail(name string) {

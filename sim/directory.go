@@ -60,7 +60,7 @@ func (n *Network) aliases(index int, id identity) []string {
 const pdsType = "AtprotoPersonalDataServer"
 
 func (n *Network) document(index int, id identity) object {
-	did, key := n.Repo(index).DID(), n.key(index, id.keyNumber)
+	did, key := n.Repo(index).DID(), n.keyOf(index, id)
 	return object{
 		"@context":    []string{"https://www.w3.org/ns/did/v1", "https://w3id.org/security/multikey/v1"},
 		"id":          did,
@@ -244,7 +244,7 @@ func (d *directory) sign(op *operation) (signedOp, CID) {
 		signed.Prev = new(cid.String())
 	}
 	if !op.tombstoned {
-		key := d.net.key(op.repo, op.keyNumber)
+		key := d.net.keyOf(op.repo, op.identity)
 		state := &operationState{RotationKeys: []string{rotationDIDKey()}, AlsoKnownAs: d.net.aliases(op.repo, op.identity)}
 		state.VerificationMethods.Atproto = "did:key:" + key.Multikey()
 		state.Services.PDS.Type, state.Services.PDS.Endpoint = pdsType, d.net.endpoint(op.repo, op.identity)

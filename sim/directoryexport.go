@@ -72,7 +72,8 @@ func (d *directory) past(pos int64) *operation {
 	all := repos + int64(c.Junk)
 	switch before := int(pos * repos / all); {
 	case int((pos+1)*repos/all) == before:
-		return &operation{repo: firstJunk + int(pos), at: time.UnixMicro(repo.Epoch)}
+		host := c.JunkHosts[(int(pos)-before)%len(c.JunkHosts)]
+		return &operation{identity: identity{host: host}, repo: firstJunk + int(pos), at: time.UnixMicro(repo.Epoch)}
 	case c.HostByHost:
 		return d.genesis(before)
 	default:

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/sim/repo"
 	"github.com/larkfeed/atmirror/sim/spare"
 	"github.com/larkfeed/atmirror/sim/wire"
@@ -105,7 +106,16 @@ func (h *Host) getRepo(x *exchange, index int) {
 	if d.account == nil { // Its export is made whole before it is sent.
 		memory += heldPerRecord * int64(n.world.Base(index).Len())
 	}
-	if n.exportMemory.Acquire(x.request.Context(), memory) != nil {
+	freeWorker, wanted := h.awaitWorker(), x.request.Context()
+	defer freeWorker()
+	build := h.BuildTime(n.Repo(index))
+	if d.fault.name() == "export-slow" {
+		build += cmp.Or(d.fault.Delay, defaultSlowStart).D()
+	}
+	if build > 0 {
+		wanted = n.ctx // The host does not notice that a client has left.
+	}
+	if n.exportMemory.Acquire(wanted, memory) != nil {
 		return
 	}
 	defer n.exportMemory.Release(memory)
@@ -118,7 +128,14 @@ func (h *Host) getRepo(x *exchange, index int) {
 	defer exporting.Add(-1)
 	x.update()
 	d.notify("export-begin", "resync-race")
-	d.send(since)
+	if build > 0 {
+		d.core.Give()
+		syncx.Sleep(n.ctx, build)
+		d.core.Take()
+	}
+	if freeWorker(); build == 0 || x.request.Context().Err() == nil {
+		d.send(since)
+	}
 }
 
 func (d *download) chooseFault(h *Host) {
@@ -136,6 +153,7 @@ func (d *download) chooseFault(h *Host) {
 	}
 	if d.fault != nil {
 		d.fault.fire(d.index)
+		d.line.spoiled = d.fault.Kind != "export-slow"
 	}
 }
 
@@ -207,7 +225,8 @@ func (d *download) send(since Rev) {
 	d.chunk = wire.AppendCARHeader(chunk[:0], wire.Sum(d.commit))
 
 	kind, blocks, records := d.fault.name(), 0, 0
-	whole := kind != "export-stale"
+	malformation := d.net.malformation(d.index)
+	whole := kind != "export-stale" && malformation == sound
 	cut := kind == "export-cut" || kind == "export-cut-between" || kind == "export-hang"
 	for block := range d.export.Blocks(d.commit, d.rev, since) {
 		if blocks++; cut && blocks > d.records/2+1 {
@@ -218,8 +237,11 @@ func (d *download) send(since Rev) {
 			d.account.locked(d.noteSupersededLocked)
 		}
 		if len(d.gone) > 0 && d.gone[block.CID()] {
-			whole = false
+			whole, d.line.spoiled = false, true
 			continue
+		}
+		if blocks == 2 { // The first is the commit.
+			block.CAR = malformation.spoil(block.CAR)
 		}
 		d.chunk = append(d.chunk, block.CAR...)
 		if kind == "export-dead-blocks" && blocks*deadPerLiveBlock < maxDeadRecords {
@@ -236,7 +258,7 @@ func (d *download) send(since Rev) {
 		}
 	}
 	if d.flush(&records) {
-		if d.line.whole = whole; since == 0 && kind != "export-stale" {
+		if d.line.whole = whole; since == 0 && kind != "export-stale" && malformation == sound {
 			d.noteLoaded()
 			d.notify("export-done")
 		}

@@ -397,7 +397,7 @@ func (n *Network) pickRepo(f *fault) (int, error) {
 			i = n.active[f.intn(len(n.active))]
 		}
 		_, active := slices.BinarySearch(n.activeSorted, i)
-		if s := n.standing(i); s.writable() && !n.hosts[s.host].dead() && !n.isBig(i) && (active != idle || try >= tries/2 && f.Repo == "") {
+		if s := n.standing(i); s.writable() && !n.hosts[s.host].dead() && n.malformation(i) == sound && !n.isBig(i) && (active != idle || try >= tries/2 && f.Repo == "") {
 			return i, nil
 		}
 	}

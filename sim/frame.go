@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/sim/repo"
@@ -9,11 +10,12 @@ import (
 
 // frame is a stream message without its seq, which each relay writes for itself.
 type frame struct {
-	data      []byte
-	seqAt     int       // where in data the seq goes, or 0 if it has none
-	number    int64     // a relay's seq is this plus its offset
-	spareOnly bool      // the first relay lost it
-	at        time.Time // when it was published
+	data       []byte
+	seqAt      int       // where in data the seq goes, or 0 if it has none
+	number     int64     // a relay's seq is this plus its offset
+	unnumbered bool      // it uses up no seq
+	spareOnly  bool      // the first relay lost it
+	at         time.Time // when it was published
 }
 
 func (f frame) appendTo(b []byte, seq int64) []byte {
@@ -29,12 +31,13 @@ func appendHeader(b []byte, kind string, fields uint64) []byte {
 
 // commitMessage is a #commit, open to tampering.
 type commitMessage struct {
-	did, rev string
-	at       time.Time
-	since    Rev
-	ops      []Op
-	prevData *CID
-	tooBig   bool
+	did, rev  string
+	at        time.Time
+	since     Rev
+	ops       []Op
+	prevData  *CID
+	tooBig    bool
+	newFields bool // the header, the body and each op have one that no lexicon names
 
 	commit         []byte
 	records, nodes []byte // CAR blocks
@@ -60,9 +63,18 @@ func (m *commitMessage) frame() frame {
 		fields++
 	}
 	b := make([]byte, 0, 360+len(m.did)+128*len(m.ops)+len(m.commit)+len(m.records)+len(m.nodes))
-	b = wire.AppendHead(append(appendHeader(b, "#commit", fields), "\x63ops"...), wire.Array, uint64(len(m.ops)))
+	if m.newFields {
+		b = append(wire.AppendHead(append(b, "\xa3\x61t\x67#commit\x62op\x01"+newField...), wire.Map, fields+1), newField...)
+	} else {
+		b = appendHeader(b, "#commit", fields)
+	}
+	b = wire.AppendHead(append(b, "\x63ops"...), wire.Array, uint64(len(m.ops)))
 	for i := range m.ops {
-		b = appendOp(b, &m.ops[i])
+		start := len(b)
+		if b = appendOp(b, &m.ops[i]); m.newFields {
+			b[start]++
+			b = slices.Insert(b, start+1, []byte(newField)...)
+		}
 	}
 	b = append(wire.AppendField(b, "rev", m.rev), "\x63seq"...)
 	seqAt := len(b)

@@ -11,12 +11,14 @@ import (
 // A position counts frames from the first ever added.
 type frameLog struct {
 	limit int64 // bytes
+	timed bool  // numbers are times, in microseconds
 
 	mu     sync.Mutex
 	frames []frame
 	first  int64 // the position of frames[0]
 	bytes  int64
 	number int64         // the last one used
+	gone   int64         // the number of the last frame dropped
 	grown  chan struct{} // if not nil, closed by the next add
 }
 
@@ -29,7 +31,10 @@ func (r *relay) publish(f frame) {
 func (l *frameLog) add(f frame) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.number++
+	if !f.unnumbered {
+		l.number++
+		l.keepTimeLocked()
+	}
 	f.number, f.at = l.number, time.Now()
 	l.frames = append(l.frames, f)
 	for l.bytes += int64(len(f.data)); l.bytes > l.limit && len(l.frames) > 1; {
@@ -41,6 +46,20 @@ func (l *frameLog) add(f frame) {
 	}
 }
 
+func (l *frameLog) keepTimeLocked() {
+	if l.timed {
+		l.number = max(l.number, time.Now().UnixMicro())
+	}
+}
+
+// reached returns the highest number that is behind a consumer at pos, if that is the end.
+func (l *frameLog) reached(pos int64) (number int64, atEnd bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.keepTimeLocked()
+	return l.number, pos == l.windowLocked().end
+}
+
 // dropOldest returns the size of the frame that it has dropped.
 func (l *frameLog) dropOldest() int64 {
 	l.mu.Lock()
@@ -50,6 +69,7 @@ func (l *frameLog) dropOldest() int64 {
 
 func (l *frameLog) dropOldestLocked() int64 {
 	size := int64(len(l.frames[0].data))
+	l.gone = l.frames[0].number
 	l.frames[0], l.frames = frame{}, l.frames[1:]
 	l.first, l.bytes = l.first+1, l.bytes-size
 	return size
@@ -85,11 +105,8 @@ func (l *frameLog) seek(after int64) (pos int64, dropped bool, w window) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	i := sort.Search(len(l.frames), func(i int) bool { return l.frames[i].number > after })
-	oldest := l.number + 1
-	if len(l.frames) > 0 {
-		oldest = l.frames[0].number
-	}
-	return l.first + int64(i), l.first > 0 && oldest-1 > after, l.windowLocked()
+	l.keepTimeLocked()
+	return l.first + int64(i), l.first > 0 && l.gone > after, l.windowLocked()
 }
 
 // read fills buf with the frames from a position. If there are none yet, it returns a channel to wait on.

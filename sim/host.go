@@ -28,6 +28,7 @@ type Host struct {
 	first     int // its repos at the start are the Repos from this one
 	gate      gate
 	bandwidth *rate.Limiter // nil if unlimited
+	workers   chan struct{} // a token for each that is busy; nil if unlimited
 	faults    faultSet
 	stream    *relay
 
@@ -78,6 +79,9 @@ func (n *Network) layOutHosts() {
 			ends = append(ends, sum+share*done)
 			h := &Host{Index: len(n.hosts), Group: g, net: n, bandwidth: newBandwidth(g.Bandwidth), arrived: map[int]bool{}}
 			h.gate.setLimits(g.Limits)
+			if g.Workers > 0 {
+				h.workers = make(chan struct{}, g.Workers)
+			}
 			n.hosts = append(n.hosts, h)
 		}
 		sum += share
@@ -86,7 +90,7 @@ func (n *Network) layOutHosts() {
 	for i, h := range n.hosts {
 		end := max(1, int(math.Round(ends[i]/sum*float64(n.cfg.Repos.Count))))
 		h.first, h.Repos, first = first, end-first, end
-		h.stream = &relay{net: n, ofHost: true, log: &frameLog{limit: math.MaxInt64}, offset: 1000 * int64(h.Repos)}
+		h.stream = &relay{net: n, ofHost: true, log: n.newLog(math.MaxInt64), offset: n.firstSeq(1000 * int64(h.Repos))}
 	}
 }
 
@@ -176,6 +180,9 @@ func (h *Host) serve(w http.ResponseWriter, r *http.Request) {
 	}
 	if !x.admit(n, latency) || h.turnsAway(x, endpoint, index) || h.misanswers(x, endpoint, index) {
 		return
+	}
+	if h.Group.OneQueue && endpoint != "getRepo" {
+		h.awaitWorker()()
 	}
 	switch endpoint {
 	case "getRepo":

@@ -60,6 +60,7 @@ func init() {
 		"relay-inactive":      {repo: (*Network).relayInactive},
 		"short-rev":           {repo: (*Network).spoilHead},
 		"bad-key":             {repo: (*Network).spoilHead},
+		"mldsa-key":           {repo: (*Network).takeMLDSAKey},
 		"unlisted":            {repo: (*Network).hideFromListing, defaultRepo: "idle"},
 		"listed-rev":          {repo: (*Network).listWrongRev, defaultRepo: "idle"},
 
@@ -89,6 +90,7 @@ func init() {
 		"relay-expire":     {network: (*Network).relayFault},
 		"relay-renumber":   {network: (*Network).relayFault},
 		"relay-replay":     {network: (*Network).relayFault},
+		"unknown-message":  {network: (*Network).sendUnknown},
 		"relay-late":       {network: markNetwork},
 		"spare-narrow":     {network: markNetwork},
 		"seq-gap":          {network: (*Network).relayFault},
@@ -104,7 +106,7 @@ func init() {
 	maps.Copy(kinds, statusKinds)
 	maps.Copy(kinds, hostStreamKinds)
 	kinds["lose-last"] = kind{repo: (*Network).loseLast, defaultRepo: "idle"}
-	for _, name := range []string{"tear", "cut", "cut-between", "dead-blocks", "hang", "trickle", "501", "redirect"} {
+	for _, name := range []string{"tear", "cut", "cut-between", "dead-blocks", "hang", "trickle", "slow", "501", "redirect"} {
 		kinds["export-"+name] = kind{shared: exports, repo: (*Network).armExport}
 	}
 	for _, name := range []string{"down", "reset", "hang", "slow", "trickle", "mute", "no-latest-commit", "empty-rev", "number-rev", "first-rev", "bare-rows"} {

@@ -139,7 +139,8 @@ func (n *Network) changeHandle(f *fault, a *account) {
 
 func (n *Network) changeKey(a *account, number int) {
 	a.retired = &retiredKey{a.key, a.keepHead()}
-	a.keyNumber, a.key = number, n.key(a.index, number)
+	a.keyNumber = number
+	a.key = n.keyOf(a.index, a.identity)
 }
 
 func (n *Network) rotateKey(f *fault, a *account) {

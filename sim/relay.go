@@ -33,10 +33,22 @@ type relay struct {
 func (n *Network) addRelays() {
 	for part := range n.cfg.Relay.Parts {
 		n.relays = append(n.relays, &relay{
-			net: n, part: part, log: &frameLog{limit: n.cfg.Relay.ReplayBytes}, offset: 20_000_000_000 + int64(part)*1_000_000_000,
+			net: n, part: part, log: n.newLog(n.cfg.Relay.ReplayBytes), offset: n.firstSeq(20_000_000_000 + int64(part)*1_000_000_000),
 		})
 	}
-	n.spare = &relay{net: n, log: n.relays[0].log, offset: 500_000_000, spare: true}
+	n.spare = &relay{net: n, log: n.relays[0].log, offset: n.firstSeq(500_000_000), spare: true}
+}
+
+func (n *Network) newLog(limit int64) *frameLog {
+	return &frameLog{limit: limit, timed: n.cfg.Relay.TimeCursors}
+}
+
+// firstSeq returns a stream's offset. Where seqs are times, it only sets streams' clocks apart by a moment.
+func (n *Network) firstSeq(counted int64) int64 {
+	if n.cfg.Relay.TimeCursors {
+		return counted % 997
+	}
+	return counted
 }
 
 func (n *Network) relayOf(host int) *relay { return n.relays[host%len(n.relays)] }

@@ -25,6 +25,7 @@ type logLine struct {
 	status          int16
 	endpoint        word
 	since, whole    bool
+	spoiled         bool
 }
 
 func (l *Log) add(line logLine) (index int) {
@@ -42,7 +43,7 @@ func (l *Log) add(line logLine) (index int) {
 func (l *Log) addRequest(r Request) {
 	l.add(logLine{
 		at: r.At.UnixNano(), took: int64(r.Took), bytes: r.Bytes, rev: r.Rev, repo: int32(r.Repo), records: int32(r.Records),
-		status: int16(r.Status), endpoint: wordOf(r.Endpoint), since: r.Since, whole: r.Whole,
+		status: int16(r.Status), endpoint: wordOf(r.Endpoint), since: r.Since, whole: r.Whole, spoiled: r.Spoiled,
 	})
 }
 
@@ -66,7 +67,7 @@ func (l *Log) At(i int) Request {
 	line := l.chunks[i/logChunk][i%logChunk]
 	return Request{
 		At: time.Unix(0, line.at), Took: time.Duration(line.took), Endpoint: line.endpoint.String(), Repo: int(line.repo),
-		Status: int(line.status), Bytes: line.bytes, Records: int(line.records), Rev: line.rev, Since: line.since, Whole: line.whole,
+		Status: int(line.status), Bytes: line.bytes, Records: int(line.records), Rev: line.rev, Since: line.since, Whole: line.whole, Spoiled: line.spoiled,
 	}
 }
 

@@ -70,7 +70,7 @@ func (r Repo) DID() string {
 // State returns where the account stands now.
 func (r Repo) State() State {
 	s := r.net.standing(r.Index)
-	return State{Rev: s.rev, Status: s.status, Host: s.host, Unreachable: r.net.hosts[s.host].dead(), Unverifiable: s.unverifiable}
+	return State{Rev: s.rev, Status: s.status, Host: s.host, Unreachable: r.net.hosts[s.host].dead() || r.Malformed(), Unverifiable: s.unverifiable}
 }
 
 // Disowned reports whether a host that the account has left has told anyone that it is not active there.
@@ -311,7 +311,7 @@ func (r Repo) Records(rev Rev) (iter.Seq[Record], bool) {
 				Bytes: made.Bytes, Subject: made.Subject, Text: made.Text,
 				Odd: key.Collection() == repo.Post && repo.OddityOf(rev) != repo.Plain,
 			}
-			out.Malformed = out.Odd && repo.OddityOf(rev) != repo.NUL && repo.OddityOf(rev) != repo.FalseDate
+			out.Malformed, out.Oversized = out.Odd && !repo.OddityOf(rev).Legal(), out.Odd && repo.OddityOf(rev).Oversized()
 			if !yield(out) {
 				return
 			}

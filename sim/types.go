@@ -61,8 +61,9 @@ type Record struct {
 	Bytes      []byte // DAG-CBOR
 	Subject    []byte // the URI that a like or repost names, or the DID that a follow names
 	Text       []byte // a post's text
-	Odd        bool   // the record holds a float, bad UTF-8, NUL, deep nesting or a false date
-	Malformed  bool   // it is odd, and outside the data model: NUL and a false date are inside
+	Odd        bool   // the record holds floats, bad UTF-8, NUL, deep nesting or a false date, or is oversized
+	Malformed  bool   // it is odd, and outside the data model: floats, NUL and a false date are inside
+	Oversized  bool   // it is malformed by being larger than the protocol allows
 }
 
 // Account statuses.
@@ -79,7 +80,7 @@ type State struct {
 	Rev    Rev
 	Status string
 	Host   int
-	// Unreachable says that the host has been dead from the start.
+	// Unreachable says that the host has been dead from the start, or that all its exports of the repo are malformed.
 	Unreachable bool
 	// Unverifiable names the fault for which no correct mirror can hold Rev at present, or is empty.
 	Unverifiable string
@@ -97,6 +98,7 @@ type Request struct {
 	Rev      Rev  // of the commit in an export
 	Since    bool // the export was asked for with since=
 	Whole    bool // the export was sent to its end, current and with nothing missing
+	Spoiled  bool // a fault harmed this export, and the next may be better
 }
 
 // Stats are running totals.

@@ -108,7 +108,9 @@ func (f *Final) trueLinks(ctx context.Context) (map[linkList]linkTruth, error) {
 		for turn, rev := range []sim.Rev{base, f.served(i)} {
 			for r := range recordsAt(repo, rev) {
 				var value any
-				if err := decoder.Unmarshal(r.Bytes, &value); err != nil {
+				if r.Oversized {
+					continue
+				} else if err := decoder.Unmarshal(r.Bytes, &value); err != nil {
 					return fmt.Errorf("the simulator's record %s: %w", r.Path, err)
 				}
 				clear(found)

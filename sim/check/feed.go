@@ -81,6 +81,8 @@ type FeedOp struct {
 	Prev   string          `json:"prev,omitempty"`
 	Record json.RawMessage `json:"record,omitempty"`
 	Old    json.RawMessage `json:"old,omitempty"`
+	// Refused says that the new record exists, and that the mirror does not keep its content.
+	Refused bool `json:"refused,omitempty"`
 }
 
 type message struct {

@@ -197,10 +197,12 @@ func (f *Final) Records(ctx context.Context, fig Figures) error {
 		switch {
 		case want == 0 && refusal(err) != "":
 			return nil
+		case refusal(err) == repoIncomplete && len(repo.Oversized(want)) > 0:
+			err = f.listRecords(ctx, repo, want, posts)
 		case err == nil && got != want:
 			err = fmt.Errorf("%s serves it at %q, but the feed ended at %q", f.node(i), got, want)
 		case err == nil && i < finalListings:
-			err = f.listRecords(ctx, repo, want)
+			err = f.listRecords(ctx, repo, want, "")
 		}
 		if err != nil {
 			return fmt.Errorf("final read of %s: %w", describe(repo), err)
@@ -209,13 +211,15 @@ func (f *Final) Records(ctx context.Context, fig Figures) error {
 	})
 }
 
-// listRecords pages through the collection of a repo's last record.
-func (f *Final) listRecords(ctx context.Context, repo sim.Repo, rev sim.Rev) error {
+// listRecords pages through a collection, by default that of the repo's last record.
+func (f *Final) listRecords(ctx context.Context, repo sim.Repo, rev sim.Rev, collection string) error {
 	want, _ := repo.Diff(0, rev)
 	if len(want) == 0 {
 		return nil
 	}
-	collection, _, _ := strings.Cut(want[len(want)-1].Path, "/")
+	if collection == "" {
+		collection, _, _ = strings.Cut(want[len(want)-1].Path, "/")
+	}
 	want = slices.DeleteFunc(want, func(op sim.Op) bool { return !strings.HasPrefix(op.Path, collection+"/") })
 	query := url.Values{"repo": {repo.DID()}, "collection": {collection}, "limit": {"100"}}
 	var got []FeedOp
@@ -225,13 +229,14 @@ func (f *Final) listRecords(ctx context.Context, repo sim.Repo, rev sim.Rev) err
 			Records []struct {
 				URI, CID string
 				Value    json.RawMessage
+				Refused  bool
 			}
 		}
 		if err := f.call(ctx, f.node(turn)+"/xrpc/com.atproto.repo.listRecords?"+query.Encode()+cursorParam(cursor), nil, &page); err != nil {
 			return err
 		}
 		for _, r := range page.Records {
-			got = append(got, FeedOp{Action: "create", Path: strings.TrimPrefix(r.URI, "at://"+repo.DID()+"/"), CID: r.CID, Record: r.Value})
+			got = append(got, FeedOp{Action: "create", Path: strings.TrimPrefix(r.URI, "at://"+repo.DID()+"/"), CID: r.CID, Record: r.Value, Refused: r.Refused})
 		}
 		cursor = page.Cursor
 	}

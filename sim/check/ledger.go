@@ -219,6 +219,8 @@ func skipsCancelled(repo sim.Repo, e sim.Event, since sim.Rev) bool {
 func (l *Ledger) judgeDifference(repo sim.Repo, c *Change, from, to sim.Rev) error {
 	if to != 0 && !isRevision(repo, to) {
 		return errors.New("forged: the repo never had that revision")
+	} else if to != 0 && repo.Malformed() {
+		return errors.New("unchecked: every export of the repo is malformed")
 	}
 	if l.detail == Heads {
 		return nil
@@ -250,7 +252,7 @@ func validCommit(repo sim.Repo, rev sim.Rev) (sim.Event, bool) {
 		before, _ := repo.Commit(e.Since)
 		ok = before.Damage == e.Damage // The sound commit that ends the fault bears its name too.
 	}
-	return e, ok
+	return e, ok && e.Damage != sim.MLDSAKey
 }
 
 // everClaimed reports whether a status was ever the account's, or said to be: a

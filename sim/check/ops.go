@@ -43,11 +43,16 @@ func compareOps(got []FeedOp, want []sim.Op) error {
 
 // compareBodies is compareOps for ops that carry records: each new and old one
 // must hash to its CID, unless it is one of those that JSON cannot express.
+// Oversized ones, and no others, must be marked as refused.
 func compareBodies(got []FeedOp, want []sim.Op, repo sim.Repo, from, to sim.Rev) error {
 	if err := compareOps(got, want); err != nil {
 		return err
 	}
+	oversized := repo.Oversized(to)
 	for i, op := range got {
+		if refuse := slices.Contains(oversized, op.Path); op.Refused != refuse {
+			return fmt.Errorf("record %s: refused is %t, want %t", op.Path, op.Refused, refuse)
+		}
 		if !hashesTo(op.Record, want[i].CID) && !isMalformed(repo, to, op.Path) {
 			return fmt.Errorf("record %s is not the one its CID names: %.300s", op.Path, op.Record)
 		}
@@ -112,13 +117,15 @@ func hashesTo(record json.RawMessage, cid sim.CID) bool {
 	return err == nil && wire.Sum(block) == cid
 }
 
-// fromJSON undoes the JSON form of integers, links and bytes. What it cannot
+// fromJSON undoes the JSON form of numbers, links and bytes. What it cannot
 // undo it leaves, to fail the hash.
 func fromJSON(value any) any {
 	switch v := value.(type) {
 	case json.Number:
 		if n, err := v.Int64(); err == nil {
 			return n
+		} else if f, err := v.Float64(); err == nil {
+			return f
 		}
 	case []any:
 		for i := range v {

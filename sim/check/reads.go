@@ -25,6 +25,9 @@ const (
 	readPause = 20 * time.Millisecond
 	// liveExportRecords is the largest repo that is exported while the run is timed.
 	liveExportRecords = 2000
+
+	// The answers for the export of a repo that has an oversized record, and for that record.
+	repoIncomplete, recordRefused = "RepoIncomplete", "RecordRefused"
 )
 
 // Readers are clients that read from random nodes while a run goes on. A read
@@ -137,7 +140,7 @@ func (r *Readers) observe(repo sim.Repo, read func() (sim.Rev, error)) (sim.Rev,
 
 	rev, err := read()
 	switch {
-	case refusal(err) != "" && (floor == 0 || everHidden(repo)):
+	case refusal(err) != "" && (floor == 0 || everHidden(repo)), refusal(err) == repoIncomplete && repo.EverOversized():
 		return 0, nil
 	case refusal(err) != "":
 		return 0, wrongf("%s had been seen, and now the answer is %w", floor, err)
@@ -204,14 +207,19 @@ func (r *Readers) readRecords(ctx context.Context, node func() string, repo sim.
 	var reply struct{ CID string }
 	collection, rkey, _ := strings.Cut(path, "/")
 	query, from := url.Values{"repo": {repo.DID()}, "collection": {collection}, "rkey": {rkey}}, node()
-	if err := r.Client.Call(ctx, from+"/xrpc/com.atproto.repo.getRecord?"+query.Encode(), nil, &reply); err != nil && refusal(err) == "" {
+	err = r.Client.Call(ctx, from+"/xrpc/com.atproto.repo.getRecord?"+query.Encode(), nil, &reply)
+	if err != nil && refusal(err) == "" {
 		return err
 	}
+	refused := refusal(err) == recordRefused
 	after, err := r.latest(ctx, node(), repo)
 	if err != nil || before != after || everHidden(repo) {
 		return err
 	}
-	if want := cidText(cidAt(repo, path, first, before)); reply.CID != want {
+	if oversized := slices.Contains(repo.Oversized(before), path); refused != oversized {
+		return wrongf("record %s from %s: refused is %t while the repo was at %q, want %t", path, from, refused, before, oversized)
+	}
+	if want := cidText(cidAt(repo, path, first, before)); reply.CID != want && !refused {
 		return wrongf("record %s from %s: got %q while the repo was at %q, want %q", path, from, reply.CID, before, want)
 	}
 	return nil

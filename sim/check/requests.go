@@ -161,6 +161,27 @@ func allowance(changes []sim.LimitChange, span Span) (requests float64) {
 	return requests + perSecond(limits)*span.To.Sub(span.From).Seconds()
 }
 
+// floorOf returns the seconds that a host's rate limit or its workers need for one export of each repo that can be loaded.
+func floorOf(host *sim.Host) (floor float64) {
+	var requests, work float64
+	for repo := range host.FirstRepos {
+		if repo.BaseStatus() == sim.StatusActive && !repo.State().Unreachable {
+			build := host.BuildTime(repo).Seconds()
+			requests, work, floor = requests+1, work+build, max(floor, build)
+		}
+	}
+	if host.Group.Workers > 0 {
+		floor = max(floor, work/float64(host.Group.Workers))
+	}
+	if shared(host.Group.Limits) {
+		requests += math.Ceil(float64(host.Repos)/listPage) + 1 // The end of a listing is an empty page.
+	}
+	if rate := perSecond(host.LimitHistory()[0].Limits); rate > 0 {
+		floor = max(floor, requests/rate)
+	}
+	return floor
+}
+
 // Pace compares each limited host's backfill with the floor that its limit sets.
 // Hosts whose floor is at least half the longest are big, and are judged on how
 // much of their allowance was used. The others are judged on how late they
@@ -169,12 +190,8 @@ func (log *RequestLog) Pace(l *Ledger, started time.Time, skip map[int]bool, fig
 	hosts := log.net.Hosts()
 	floors, finished := make([]float64, len(hosts)), make([]time.Time, len(hosts))
 	for i, host := range hosts {
-		requests := float64(host.Repos)
-		if shared(host.Group.Limits) {
-			requests += math.Ceil(requests/listPage) + 1 // The end of a listing is an empty page.
-		}
-		if rate := perSecond(host.LimitHistory()[0].Limits); rate > 0 && !skip[i] {
-			floors[i] = requests / rate
+		if !skip[i] {
+			floors[i] = floorOf(host)
 		}
 	}
 	for i := range log.net.NumRepos() {
@@ -187,12 +204,15 @@ func (log *RequestLog) Pace(l *Ledger, started time.Time, skip map[int]bool, fig
 		}
 	}
 	longest := slices.Max(floors)
+	last := slices.MaxFunc(finished, time.Time.Compare)
 	if floor := max(longest, log.net.ExportFloor().Seconds()); floor > 0 && l.Totals().Loaded > 0 {
-		fig["load_floor_s"], fig["load_floor_ratio"] = floor, slices.MaxFunc(finished, time.Time.Compare).Sub(started).Seconds()/floor
+		fig["load_floor_s"], fig["load_floor_ratio"] = floor, last.Sub(started).Seconds()/floor
+		i := slices.IndexFunc(finished, last.Equal)
+		log.Culprits["load_floor_ratio"] = fmt.Sprintf("host %d, with a floor of %.1f s, finished after %.1f s", i, floors[i], last.Sub(started).Seconds())
 	}
 	for i, host := range hosts {
 		switch {
-		case floors[i] == 0 || finished[i].IsZero():
+		case floors[i] == 0 || finished[i].IsZero() || perSecond(host.LimitHistory()[0].Limits) == 0:
 		case floors[i] >= longest/2:
 			span, served := Span{host.Log().At(0).At, finished[i]}, 0.0
 			for _, r := range host.Log().All() {

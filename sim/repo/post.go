@@ -2,6 +2,8 @@ package repo
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"strings"
 
 	"github.com/larkfeed/atmirror/sim/wire"
@@ -37,6 +39,15 @@ func (g *generator) post(odd Oddity) {
 	case Float:
 		field("odd")
 		g.raw("\xfb\x3f\xf8\x00\x00\x00\x00\x00\x00")
+	case Floats:
+		field("odd")
+		g.floats()
+	case Big:
+		field("odd")
+		g.text(bytes.Repeat([]byte{'a'}, 1_100_000))
+	case Huge:
+		field("odd")
+		g.text(bytes.Repeat([]byte{'a'}, 6_000_000))
 	case DeepNesting:
 		field("odd")
 		g.raw(strings.Repeat("\x81", 20000) + "\x00")
@@ -85,6 +96,15 @@ func (g *generator) post(odd Oddity) {
 	}
 	g.createdAt()
 	g.from, g.to = from, to
+}
+
+// floats writes a list of those that printers get wrong, and one of any magnitude.
+func (g *generator) floats() {
+	list := []float64{4.5, 4, 0, -0.1, 1e21, 1e-7, 1 << 53, math.MaxFloat64, math.SmallestNonzeroFloat64, math.Ldexp(g.rand.Float(), g.rand.Intn(200)-100)}
+	g.b = append(g.b, wire.Array|byte(len(list)))
+	for _, f := range list {
+		g.b = binary.BigEndian.AppendUint64(append(g.b, 0xfb), math.Float64bits(f))
+	}
 }
 
 // typed begins a map with its $type, and the name of the next field.

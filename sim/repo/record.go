@@ -22,8 +22,18 @@ const (
 	NUL
 	DeepNesting
 	FalseDate
-	NumOddities = FalseDate
+	Floats
+	Big  // over the limit of a record, but within that of a frame
+	Huge // over both
+
+	NumOddities = FalseDate // those that come in turn
 )
+
+// Legal reports whether the data model allows a record with the oddity.
+func (o Oddity) Legal() bool { return o == Plain || o == NUL || o == FalseDate || o == Floats }
+
+// Oversized reports whether such a record is larger than the protocol allows.
+func (o Oddity) Oversized() bool { return o == Big || o == Huge }
 
 const oddClock = 512
 

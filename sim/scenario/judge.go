@@ -39,6 +39,7 @@ func (r *run) readBack(ctx context.Context) error {
 	var listing sync.WaitGroup // Its pages come one after another, and leave the cores idle in between.
 	listing.Go(func() { r.verdict.Fail(final.Listing(ctx)) })
 	r.verdict.Fail(final.Records(ctx, r.figures))
+	r.verdict.Fail(final.UnsupportedKeys(ctx))
 	if r.Cluster.App == "larkfeed" {
 		r.verdict.Fail(final.Larkfeed(ctx, r.figures))
 		r.verdict.Fail(r.readers.JudgeCounts(ctx, r.figures))
@@ -69,6 +70,7 @@ func (r *run) report(ctx context.Context, ended time.Time, complete bool) *Repor
 	}
 	r.lag.Backfill(r.started, r.traffic, r.figures)
 	log.Waste(r.lag, r.figures)
+	log.Repeats(r.allUpsets(), r.figures)
 	r.readers.Figures(r.upsets.Measured, r.figures, r.culprits)
 	r.networkFigures(log)
 	r.costFigures()

@@ -23,6 +23,7 @@ import (
 type Key struct {
 	secret [32]byte
 	p256   bool
+	mldsa  *mldsaLevel
 }
 
 // NewKey derives a key from some numbers. That is one hash: the public half is worked out on demand.
@@ -69,6 +70,9 @@ func (k *Key) scalar() *secp256k1.Scalar {
 
 // Multikey returns the public key as DID documents give it.
 func (k *Key) Multikey() string {
+	if k.mldsa != nil {
+		return "z" + base58.Encode(append([]byte(k.mldsa.prefix), k.noise(nil, k.mldsa.keyBytes)...))
+	}
 	if k.p256 {
 		point := must(k.nist().PublicKey.Bytes())
 		return "z" + base58.Encode(append([]byte{0x80, 0x24, 2 | point[64]&1}, point[1:33]...))
@@ -134,7 +138,11 @@ func (k *Key) SignCommit(did, rev string, data CID) []byte {
 		return append(AppendLink(AppendText(b, "data"), &data), "\x64prev\xf6\x67version\x03"...)
 	}
 	block := make([]byte, 0, 160+len(did))
-	sig := k.Sign(encode(append(block, Map|5), nil))
+	unsigned := encode(append(block, Map|5), nil)
+	if k.mldsa != nil {
+		return encode([]byte{Map | 6}, k.noise(unsigned, k.mldsa.signatureBytes))
+	}
+	sig := k.Sign(unsigned)
 	return encode(append(block, Map|6), sig[:])
 }
 
