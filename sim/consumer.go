@@ -148,7 +148,7 @@ func (c *consumer) answerPings() {
 	defer c.cancel()
 	pong := c.socket.PingHandler()
 	c.socket.SetPingHandler(func(data string) error {
-		if c.stalled.Load().name() == "relay-stall" {
+		if kind := c.stalled.Load().name(); kind == "relay-stall" || kind == "spare-stall" {
 			return nil
 		}
 		return pong(data)

@@ -83,17 +83,20 @@ func init() {
 			return markNetwork(n, f)
 		}},
 
-		"relay-disconnect": {network: (*Network).relayFault},
-		"relay-stall":      {network: (*Network).relayFault},
-		"relay-down":       {network: (*Network).relayFault},
-		"relay-silence":    {network: (*Network).relayFault},
-		"relay-expire":     {network: (*Network).relayFault},
-		"relay-renumber":   {network: (*Network).relayFault},
-		"relay-replay":     {network: (*Network).relayFault},
-		"unknown-message":  {network: (*Network).sendUnknown},
-		"relay-late":       {network: markNetwork},
-		"spare-narrow":     {network: markNetwork},
-		"seq-gap":          {network: (*Network).relayFault},
+		"relay-disconnect":  {network: (*Network).relayFault},
+		"relay-stall":       {network: (*Network).relayFault},
+		"relay-quiet-stall": {network: (*Network).relayFault},
+		"spare-stall":       {network: (*Network).spareFault},
+		"spare-down":        {network: (*Network).spareFault},
+		"relay-down":        {network: (*Network).relayFault},
+		"relay-silence":     {network: (*Network).relayFault},
+		"relay-expire":      {network: (*Network).relayFault},
+		"relay-renumber":    {network: (*Network).relayFault},
+		"relay-replay":      {network: (*Network).relayFault},
+		"unknown-message":   {network: (*Network).sendUnknown},
+		"relay-late":        {network: markNetwork},
+		"spare-narrow":      {network: markNetwork},
+		"seq-gap":           {network: (*Network).relayFault},
 	}
 	for name := range flaws {
 		kinds[name] = kind{shared: commits, repo: func(n *Network, f *fault, a *account) {
@@ -197,6 +200,14 @@ func (n *Network) armExport(f *fault, a *account) {
 func (n *Network) watchExport(f *fault, a *account) { a.armed.add(f) }
 
 const defaultOutage = Duration(2 * time.Second)
+
+func (n *Network) spareFault(f *fault) error {
+	if f.Kind == "spare-down" {
+		n.outages.hold(n, f)
+	}
+	n.spare.interrupt(f)
+	return nil
+}
 
 func (n *Network) relayFault(f *fault) error {
 	r := n.relays[0]

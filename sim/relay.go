@@ -69,6 +69,10 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		x.failAsProxy()
 		return
 	}
+	if r.spare && n.outages.of("spare-down").met(-1) {
+		x.failAsProxy()
+		return
+	}
 	if x.param(strangerParam) != "" {
 		r.serveAsStranger(x, endpoint)
 		return

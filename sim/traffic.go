@@ -19,7 +19,7 @@ func (n *Network) Play(ctx context.Context) error { return n.play(ctx, time.Now(
 
 // play takes start by the network's clock.
 func (n *Network) play(ctx context.Context, start time.Time) error {
-	if n.played.Swap(true) {
+	if !n.tempos.CompareAndSwap(nil, &[]tempo{{from: start, speed: 1}}) {
 		return errors.New("sim: the network has been played already")
 	}
 	ctx, cancel := syncx.Within(ctx, n.ctx)
@@ -49,7 +49,7 @@ func (n *Network) play(ctx context.Context, start time.Time) error {
 	group, ctx := errgroup.WithContext(ctx)
 	players := min(1+int(peak/commitsPerPlayer), runtime.GOMAXPROCS(0))
 	for player := range players {
-		group.Go(func() error { return n.playTraffic(ctx, start, player, players) })
+		group.Go(func() error { return n.playTraffic(ctx, player, players) })
 	}
 	group.Go(func() error {
 		n.reserveCores(ctx, start) // It lasts until the end.
@@ -115,12 +115,12 @@ func (n *Network) plays(index int) bool { return n.only == nil || n.only.carries
 
 // playTraffic makes one player's part of the commits. Each player draws the whole schedule and keeps its
 // own repos, so the players need no queue between them, and a repo's commits keep their order.
-func (n *Network) playTraffic(ctx context.Context, start time.Time, player, players int) error {
+func (n *Network) playTraffic(ctx context.Context, player, players int) error {
 	for next := range n.traffic {
 		if next.rank%players != player || !n.plays(n.active[next.rank]) {
 			continue
 		}
-		at := start.Add(next.after)
+		at := n.dueAt(next.after)
 		if wait := at.Sub(n.clock.now()); wait > 0 {
 			syncx.Sleep(ctx, max(wait, n.tick()))
 		}

@@ -73,6 +73,11 @@ func (r *run) report(ctx context.Context, ended time.Time, complete bool) *Repor
 	log.Repeats(r.allUpsets(), r.figures)
 	r.readers.Figures(r.upsets.Measured, r.figures, r.culprits)
 	r.networkFigures(log)
+	for _, span := range r.upsets.Measured {
+		if steers(r.Steps) {
+			r.meter.flow().goodput(span, r.figures, r.culprits)
+		}
+	}
 	r.costFigures()
 	r.meter.loadFigures(r.net.Reachable(), r.figures)
 	if own := nodes.OwnUsage(); own.PeakRSS > 0 {

@@ -24,14 +24,15 @@ type sample struct {
 	cpu               time.Duration // of all nodes
 	written           int64         // by all nodes, in their present lives
 	commits, requests int64
-	loaded            int // repos
+	applied           int64 // commits on the timed feed
+	loaded            int   // repos
 	bulkBusy          float64
 }
 
-func (m *meter) sample(cluster *nodes.Cluster, stats sim.Stats, loaded int) {
+func (m *meter) sample(cluster *nodes.Cluster, stats sim.Stats, feed check.Totals) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	s := sample{at: time.Now(), commits: stats.Commits, requests: stats.Requests, loaded: loaded, bulkBusy: spare.Busy()}
+	s := sample{at: time.Now(), commits: stats.Commits, requests: stats.Requests, applied: feed.Commits, loaded: feed.Loaded, bulkBusy: spare.Busy()}
 	for _, n := range cluster.Nodes() {
 		u := n.Usage()
 		s.cpu, s.written = s.cpu+u.CPU, s.written+u.Written

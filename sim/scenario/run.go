@@ -327,7 +327,7 @@ func (r *run) watch(ctx context.Context) {
 	}
 	for syncx.Sleep(ctx, 250*time.Millisecond) {
 		stats, totals := r.net.Stats(), r.lag.Totals()
-		r.meter.sample(r.processes, stats, totals.Loaded)
+		r.meter.sample(r.processes, stats, totals)
 		if bound := r.Check.GiveUpRSSMB; bound > 0 && r.processes.Usage().RSS > bound*1e6 {
 			r.abort(fmt.Errorf("a node grew past %d MB", bound))
 			r.processes.Close()

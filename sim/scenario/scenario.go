@@ -190,6 +190,8 @@ func (s *Scenario) Validate() error {
 		return fmt.Errorf("check.detail is %q, want full or ops, or heads if a follow step has one of those", s.Check.Detail)
 	case len(s.Network.RemoteRelays) > 0 && anyStep(s.Steps, "stop-traffic"):
 		return errors.New("the traffic of remote relays cannot be stopped early")
+	case steers(s.Steps) && (len(s.Network.RemoteRelays) > 0 || len(s.Network.Traffic) != 1 || s.Network.Traffic[0].Rate == 0):
+		return errors.New("overload and catch-up need one phase of traffic, and no remote relays")
 	}
 	if err := s.Network.Validate(); err != nil {
 		return fmt.Errorf("network: %w", err)

@@ -44,6 +44,7 @@ type Step struct {
 	Choices  []Step       `toml:"choices"`  // for chaos
 	Gap      sim.Duration `toml:"gap"`      // for chaos and time-repairs: the mean time between faults
 
+	Times  float64       `toml:"times"`  // for overload and catch-up: the rate to offer, as a multiple of the best that the nodes have applied
 	Demand *check.Demand `toml:"demand"` // for read
 }
 
@@ -59,6 +60,8 @@ var actions = map[string]action{
 	"await-fault":    (*run).awaitFault,
 	"await-loaded":   (*run).awaitLoaded,
 	"wait":           (*run).wait,
+	"overload":       (*run).overload,
+	"catch-up":       (*run).catchUp,
 	"time-repairs":   (*run).timeRepairs,
 	"end-fault":      func(r *run, _ context.Context, s Step) error { return r.net.End(s.Name) },
 	"stop-traffic":   (*run).stopTraffic,
@@ -97,6 +100,8 @@ func (s Step) validate(c Cluster) error {
 		return errors.New(`inject needs a fault, such as fault = { kind = "drop" }`)
 	case s.Do == "time-repairs" && (s.Fault == nil || s.Measure == ""):
 		return errors.New(`time-repairs needs a fault and a name, such as fault = { kind = "gap" }, measure = "gap"`)
+	case (s.Do == "overload" || s.Do == "catch-up") && (!(s.Times > 0) || s.Measure == ""):
+		return fmt.Errorf(`%s needs a multiple of the best rate and a name, such as times = 1.5, measure = "over"`, s.Do)
 	case s.Do == "follow" && !slices.Contains([]check.Detail{check.Heads, check.Ops, check.Full}, s.Detail):
 		return fmt.Errorf("detail is %q, want heads, ops or full", s.Detail)
 	case (s.Do == "partition" || s.Do == "cut-link") && !c.Proxies:
