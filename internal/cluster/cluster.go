@@ -169,8 +169,8 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 	if c.file, err = readNodeFile(cfg.FS, cfg.Dir); err != nil {
 		return false, err
 	}
-	l := c.file.Layout
-	if l != nil {
+	l := c.file.Layout.raised()
+	if c.file.Layout = l; l != nil {
 		if cfg.Restore != nil {
 			return false, fmt.Errorf("%s already holds a cluster's data: restore into an empty directory", cfg.Dir)
 		}
@@ -238,7 +238,7 @@ func (c *Cluster) startGroups(witnesses []uint64) error {
 		return err
 	}
 	// An earlier program looks here first, and would take what is now written to the Raft log for damage.
-	if c.file.Format < version.First {
+	if c.file.Format < version.Oldest {
 		if err := c.file.write(c.cfg.FS, c.cfg.Dir); err != nil {
 			return err
 		}

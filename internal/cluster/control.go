@@ -93,6 +93,9 @@ func (ctl *controller) load() error {
 	if err := rpc.Decode(data, &ctl.current); err != nil {
 		return err
 	}
+	if next := ctl.current.raised(); next != ctl.current {
+		return ctl.commitLocked(next)
+	}
 	ctl.c.adopt(ctl.current)
 	return ctl.c.checkProgram(ctl.current)
 }

@@ -42,21 +42,11 @@ type nodeFile struct {
 
 func (file *nodeFile) checksum() uint32 {
 	l := file.Layout
-	if l != nil && l.required() < version.Sixth { // An older program may yet open the file, and sums only the fields that it knows.
+	if l != nil && l.required() < version.Sixth {
 		l = l.asInVersion5()
 	}
 	text, _ := json.Marshal(nodeFile{Node: file.Node, Founding: file.Founding, Layout: l}) // Its types cannot fail.
 	return crc32.ChecksumIEEE(text)
-}
-
-func (l *layout) asInVersion5() *layout {
-	older := *l
-	older.Present, older.Recovered = "", map[int]Recovered{}
-	for shard, r := range l.Recovered {
-		r.Witness, r.Accepted = false, false
-		older.Recovered[shard] = r
-	}
-	return &older
 }
 
 // StoredShards returns the shard count of the cluster that a directory belongs to, or 0 if that

@@ -21,8 +21,7 @@ func TestNodesOfAnotherFormatAreRefused(t *testing.T) {
 	vet := func(oldest, newest int) error {
 		return c.vet([]greeting{{hello: hello{ID: 2, Format: oldest, Newest: newest}, at: "other:1"}, {at: "down:1", err: peer.ErrUnreachable}})
 	}
-	require.ErrorContains(t, admit(3, 3), "cannot be mixed")
-	require.ErrorContains(t, vet(3, 0), "stop all nodes")
+	require.ErrorContains(t, admit(3, 3), "run a newer version")
 	require.ErrorContains(t, admit(8, 9), "run a newer version")
 	require.ErrorContains(t, vet(8, 9), "run a newer version")
 	require.ErrorContains(t, admit(5, 6), "run a newer version")
@@ -31,8 +30,21 @@ func TestNodesOfAnotherFormatAreRefused(t *testing.T) {
 	require.NoError(t, vet(7, 8))
 }
 
-// A program of version 5 drops the fields that it does not know, and gives up a disk whose checksum then differs.
-func TestTheNodeFileOfAnUnfinishedRecoverySurvivesARollback(t *testing.T) {
+// The fifth release can follow a raise to 6, so it has a version in common with this program even while it writes 5.
+func TestAMemberThatStillWritesVersion5IsRefused(t *testing.T) {
+	c, theirs := &Cluster{id: 1, boot: "mine", cfg: Config{Versions: version.Program()}}, version.Range{Oldest: 5, Newest: 6}
+	c.publish(&layout{Cluster: "c", Active: 6})
+	require.ErrorContains(t, directory{c}.Admit(t.Context(), peer.Header{Cluster: "c", To: 1, Versions: theirs}), "stop all nodes")
+	require.ErrorContains(t, c.checkProgram(&layout{Active: 5, Required: 6}), "stop all nodes")
+	greetings := []greeting{{hello: hello{ID: 2, Cluster: "c", Format: 5, Newest: 6}, at: "other:1"}}
+	c.file.Format = 5
+	require.ErrorContains(t, c.vet(greetings), "stop all nodes")
+	c.file.Format = 6
+	require.NoError(t, c.vet(greetings), "once this node is raised, it is for the other to stop")
+}
+
+// The fifth release summed a file of version 5 as the fourth would.
+func TestTheNodeFileOfARecoveryAtVersion5IsRead(t *testing.T) {
 	l, disk := newLayout("c", 2, 1, []member{{ID: 1}, {ID: 2}}), vfs.NewMem()
 	l.Active = version.PacksInColumns
 	(&recovery{At: 9, Lost: []NodeID{2}, Forks: []Fork{{Shard: 1, Node: 1, HasCopy: true}}, Witnesses: []int{1}}).apply(l)

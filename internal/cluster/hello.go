@@ -181,6 +181,8 @@ func (c *Cluster) vet(greetings []greeting) error {
 			wrong, wrongSecret = wrong+1, g.err
 		case g.ID == c.id:
 			return fmt.Errorf("%s is a copy of the data directory of the node that runs at %s: start a new node on an empty one", c.cfg.Dir, g.at)
+		case g.runsTooOld() && c.file.Format < version.Oldest:
+			return runsTooOld(g.at)
 		case g.err == nil && !c.outdated(g.versions()):
 			if err := c.checkPeer(g.at, g.versions()); err != nil {
 				return err

@@ -36,7 +36,7 @@ func ReadStopped(fsys vfs.FS, dir string, db *pebble.DB) (*StoppedNode, error) {
 	} else if l.Restoring {
 		return nil, errors.New("it holds a restore that did not finish")
 	}
-	return &StoppedNode{l.Cluster, l.origin(), l.required(), l.Rewound, replica.ReadStopped(fsys, fsys.PathJoin(dir, raftDir), db, l.Shards), l.Recovered}, nil
+	return &StoppedNode{l.Cluster, l.origin(), l.raised().required(), l.Rewound, replica.ReadStopped(fsys, fsys.PathJoin(dir, raftDir), db, l.Shards), l.Recovered}, nil
 }
 
 // storedLayout reads this node's replica of the meta group.

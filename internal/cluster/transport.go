@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -46,6 +47,8 @@ func (c *Cluster) header(to NodeID) peer.Header {
 func (c directory) Admit(ctx context.Context, h peer.Header) error {
 	if err := c.checkPeer(h.Addr, h.Versions); err != nil {
 		return peer.Refuse(err)
+	} else if h.Cluster != "" && h.Versions.Oldest < version.Oldest { // Its program could follow the raise, but it has not heard.
+		return peer.Refuse(runsTooOld(h.Addr))
 	}
 	c.noteClaim(h)
 	if NodeID(h.To) != c.id {

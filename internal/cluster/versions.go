@@ -19,7 +19,7 @@ import (
 //  2. Once every member has done so, the controller makes the version active, and nodes begin to write it.
 
 // active is the version that nodes write.
-func (l *layout) active() int { return max(l.Active, version.First) }
+func (l *layout) active() int { return l.Active }
 
 // required is the version that every program must be able to read.
 func (l *layout) required() int { return max(l.Required, l.active()) }
@@ -42,9 +42,8 @@ func (c *Cluster) checkProgram(l *layout) error {
 	switch mine := c.cfg.Versions; {
 	case l.required() > mine.Newest:
 		return programTooOld("the cluster", l.required(), mine)
-	case l.active() < mine.Oldest:
-		return fmt.Errorf("the cluster is at version %d, and this program works at %v: "+
-			"upgrade one release at a time, and run `atmirror cluster raise-version` after each", l.active(), mine)
+	case l.active() < version.Oldest: // A stored one has been raised, so this is from a node that runs.
+		return runsTooOld("the cluster")
 	}
 	return nil
 }
@@ -58,9 +57,6 @@ func (c *Cluster) checkPeer(addr string, theirs version.Range) error {
 	switch mine := c.Versions(); {
 	case mine.Meets(theirs):
 		return nil
-	case theirs.Newest < version.First:
-		return fmt.Errorf("%s speaks format %d, and this program format %d, and they cannot be mixed: "+
-			"stop all nodes, and start them all with the newer version", addr, theirs.Newest, mine.Oldest)
 	case theirs.Oldest > mine.Newest:
 		return programTooOld(addr, theirs.Oldest, mine)
 	default:
@@ -69,9 +65,7 @@ func (c *Cluster) checkPeer(addr string, theirs version.Range) error {
 }
 
 // outdated reports whether a peer's program is one that the cluster has left behind. It is for that peer to stop.
-func (c *Cluster) outdated(theirs version.Range) bool {
-	return theirs.Newest >= version.First && theirs.Newest < c.Versions().Oldest
-}
+func (c *Cluster) outdated(theirs version.Range) bool { return theirs.Newest < c.Versions().Oldest }
 
 // foundingVersion is the newest that all founders have. A restored cluster keeps its backup's, so that it can still go back.
 func foundingVersion(founders []greeting) int {

@@ -91,19 +91,6 @@ func TestTheVersionRisesOnlyOnceEveryNodeCanAndThenForGood(t *testing.T) {
 	s.requireAll(0, 1, 2)
 }
 
-func TestAProgramCannotSkipARaise(t *testing.T) {
-	t.Parallel()
-	var programs settings
-	node := clustertest.Start(t, clustertest.Options{Shards: 1, Configure: programs.configure}).Nodes[0]
-	node.Stop()
-	programs.give(func(cfg *cluster.Config) {
-		cfg.Versions = version.Range{Oldest: version.Newest + 1, Newest: version.Newest + 2}
-	}, 0)
-	require.ErrorContains(t, node.TryStart(t.Context()), "one release at a time")
-	programs.give(newer, 0)
-	node.Start()
-}
-
 func TestARestoredClusterHasItsBackupsVersion(t *testing.T) {
 	t.Parallel()
 	for saved, want := range map[int]int{3: version.Oldest, version.Newest: version.Newest} {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/replica"
 )
 
@@ -26,6 +27,9 @@ func Start(ctx context.Context, cfg Config) (*Node, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	disk := replica.WaitForSpace(cmp.Or(cfg.FS, vfs.Default), cfg.Logger)
 	cfg.FS = disk
+	if err := cluster.CheckOldPeers(ctx, cfg.member(nil)); err != nil {
+		return nil, err
+	}
 	var n *Node
 	started := make(chan error, 1)
 	go func() {

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 func (w *world) excluded() query.Exclusions {
@@ -86,19 +84,6 @@ func TestARestoreJudgesItsListByTheBackup(t *testing.T) {
 	require.Zero(t, w.excluded())
 }
 
-func TestAStandingListUndoesNoLiftingInAnOlderBackup(t *testing.T) {
-	w := newWorld(t, small(25, 3), quiet, withoutPlaces)
-	ctx, standing := t.Context(), query.Exclusions{Untracked: []string{w.net.Repo(0).DID()}}
-	w.start(func(c *Config) { c.Exclusions = standing })
-	require.NoError(t, w.node.Track(ctx, standing.Untracked))
-	var file bytes.Buffer
-	require.NoError(t, w.node.Backups().Write(ctx, &file, nil))
-	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file}
-	require.NoError(t, Restore(ctx, restored))
-	w.start(func(c *Config) { c.Dir = restored.Dir })
-	require.Zero(t, w.excluded())
-}
-
 func TestALiftingThatIsMergedDuringAnErasureFollowsIt(t *testing.T) {
 	w := newWorld(t, small(26, 3), quiet, func(c *Config) { c.LogLimits.Grace = time.Millisecond })
 	w.converge()
@@ -113,22 +98,6 @@ func TestALiftingThatIsMergedDuringAnErasureFollowsIt(t *testing.T) {
 	w.awaitRepo(did, func(info query.RepoInfo) bool { return info.Loaded && info.Status == "" })
 	w.converge()
 	w.audit()
-}
-
-func TestAChangedListUndoesNoLiftingFromBeforeOrdersHadPlaces(t *testing.T) {
-	w := newWorld(t, small(27, 3), quiet, withoutPlaces)
-	lifted := []string{w.net.Repo(0).DID()}
-	w.start(func(c *Config) { c.Exclusions.Untracked = lifted })
-	require.NoError(t, w.node.Track(t.Context(), lifted))
-	w.start(func(c *Config) { c.Exclusions.Blocked = []string{w.net.Repo(1).DID()} })
-	require.Equal(t, query.Exclusions{Blocked: w.cfg.Exclusions.Blocked}, w.excluded())
-
-	w.start(func(c *Config) { c.Versions = version.Program() })
-	_, err := w.node.Cluster().RaiseVersion(t.Context())
-	require.NoError(t, err)
-	added := []string{w.net.Repo(2).DID()}
-	w.start(func(c *Config) { c.Exclusions.Untracked = slices.Concat(lifted, added) })
-	require.Equal(t, query.Exclusions{Blocked: w.cfg.Exclusions.Blocked, Untracked: added}, w.excluded())
 }
 
 func TestARestoreRefusesAnExportThatIsOlderThanItsBackup(t *testing.T) {

@@ -2,14 +2,12 @@ package engine
 
 import (
 	"bytes"
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -17,35 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
-
-// withoutPlaces keeps a cluster at the last version in which a lifting leaves no trace.
-func withoutPlaces(c *Config) {
-	c.Versions = version.Range{Oldest: version.First, Newest: version.PacksInColumns}
-}
-
-func TestARestoredMirrorTakesTheListThatItsBackupSaysItHas(t *testing.T) {
-	w := newWorld(t, small(15, 3), quiet, withoutPlaces)
-	ctx, list := t.Context(), query.Exclusions{Blocked: []string{w.net.Repo(0).DID()}}
-	listed := func() query.Exclusions {
-		page, err := w.node.Exclusions(ctx, "", 10)
-		require.NoError(t, err)
-		return page.Exclusions
-	}
-	w.start(func(c *Config) { c.Exclusions = list })
-	require.NoError(t, w.node.Unhide(ctx, list.Blocked))
-	var file bytes.Buffer
-	require.NoError(t, w.node.Backups().Write(ctx, &file, nil))
-	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file, Exclusions: list}
-	require.NoError(t, Restore(ctx, restored))
-
-	w.start(func(c *Config) { c.Dir = restored.Dir })
-	require.Equal(t, list, listed())
-	require.NoError(t, w.node.Unhide(ctx, list.Blocked))
-	w.start()
-	require.Zero(t, listed(), "the restored mirror takes it once")
-}
 
 // restoreToThree restores w's backup to three nodes, of which it starts two. It returns how their starts ended.
 func (w *world) restoreToThree(list query.Exclusions, waiting func(*Config)) (nodes [2]*Node, errs [2]error) {
@@ -151,32 +121,6 @@ func TestANodeThatJoinsARestoredMirrorWaitsForItsList(t *testing.T) {
 			assert.NoError(t, node.Close())
 		}
 	}
-}
-
-// Format 2 noted a list in the same way before a restore and after it.
-func TestAListThatMayHaveBeenLiftedSinceARestoreIsNotTakenAgain(t *testing.T) {
-	w := newWorld(t, small(18, 4), quiet, withoutPlaces)
-	w.converge()
-	ctx, list := t.Context(), query.Exclusions{Blocked: []string{w.net.Repo(0).DID(), w.net.Repo(1).DID()}}
-	var file bytes.Buffer
-	require.NoError(t, w.node.Backups().Write(ctx, &file, nil))
-	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: &file}
-	require.NoError(t, Restore(ctx, restored))
-	w.start(func(c *Config) { c.Dir, c.Exclusions = restored.Dir, list })
-	text, err := json.Marshal(list)
-	require.NoError(t, err)
-	asFormat2 := func(_ store.View, h *store.Header, _ *store.Writes) { h.Excluded = xxhash.Sum64(text) }
-	w.rewrite(asFormat2)
-	w.start()
-
-	require.NoError(t, w.node.Unhide(ctx, list.Blocked[:1]))
-	w.rewrite(asFormat2)
-	node, err := Start(ctx, w.cfg)
-	if err == nil {
-		w.node = node
-	}
-	require.ErrorIs(t, err, settings.ErrLostOrLifted)
-	require.ErrorContains(t, err, list.Blocked[0])
 }
 
 func TestANodeThatStartsLateDoesNotTakeTheRestoresListAgain(t *testing.T) {

@@ -26,7 +26,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/memnet"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 type label = labelstest.Label
@@ -42,7 +41,6 @@ type world struct {
 	nodes []*node
 	// Nodes start with these.
 	labelers []string
-	versions version.Range
 }
 
 type node struct {
@@ -92,7 +90,7 @@ func (w *world) start(i int, backup []byte) {
 	}
 	n := w.nodes[i]
 	n.sockets = w.net.Process(i)
-	ctx := machine.With(context.Background(), machine.Machine{FS: n.disk, Net: n.sockets, Versions: w.versions})
+	ctx := machine.With(context.Background(), machine.Machine{FS: n.disk, Net: n.sockets})
 	if backup != nil {
 		assert.NoError(w.t, atmirror.Restore(ctx, cfg, bytes.NewReader(backup)))
 	}

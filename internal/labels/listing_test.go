@@ -7,25 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/larkfeed/atmirror/internal/memdisk"
-	"github.com/larkfeed/atmirror/internal/version"
 )
-
-func TestARestartBeforeTheRaiseDoesNotForgetThatAStreamLacksItsStart(t *testing.T) {
-	inAWorld(t, 1, func(t *testing.T, w *world) {
-		w.cutPower(0)
-		want := w.sendMany("old", 300)
-		w.Behave(habits{Lists: true, Oldest: 290})
-		w.nodes[0].disk, w.versions = memdisk.New(), version.Range{Oldest: version.First, Newest: version.PacksInColumns}
-		w.start(0, nil)
-		time.Sleep(time.Minute)
-		require.False(t, w.status("loaded").Bool())
-		w.restart()
-		require.Eventually(t, func() bool { return w.status("loaded").Bool() }, 20*time.Minute, time.Second)
-		require.ElementsMatch(t, want, w.query("*"))
-	})
-}
 
 func TestAStreamThatHasAgedOutWhollyIsSoonMadeUpFor(t *testing.T) {
 	inAWorld(t, 1, func(t *testing.T, w *world) {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/labels/labelstest"
 	"github.com/larkfeed/atmirror/internal/memdisk"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 type habits = labelstest.Habits
@@ -204,23 +203,11 @@ func TestAListingThatFailsDoesNotMakeUpForAStream(t *testing.T) {
 
 func TestEachVersionOfARecordHasItsOwnLabel(t *testing.T) {
 	inAWorld(t, 1, func(t *testing.T, w *world) {
-		w.cutPower(0)
-		w.nodes[0].disk, w.versions = memdisk.New(), version.Range{Oldest: version.First, Newest: version.PacksInColumns}
-		w.start(0, nil)
 		for _, cid := range []string{"a", "b", "c", "d"} {
 			w.Send(label{URI: post(0), Val: "spam", CID: &cid}, label{URI: post(1), Val: cid, CID: &cid})
 		}
 		spam, others := post(0)+" spam", []string{post(1) + " a", post(1) + " b", post(1) + " c", post(1) + " d"}
-		w.await(append(others, spam)...)
-		require.Len(t, w.query("*"), 5)
-		cursor := w.page("/v1/labels").Cursor
-
-		w.versions = version.Range{}
-		w.restart()
-		w.await(append(others, spam)...)
-		w.must("/v1/cluster/raise-version", " ")
 		w.await(append(others, spam, spam, spam, spam)...)
-		require.Len(t, w.page("/v1/labels?cursor="+cursor).Labels, 3)
 		w.Send(label{URI: post(0), Val: "spam", CID: new("d"), Negated: new(true)})
 		w.await(append(others, spam, spam, spam)...)
 		require.Len(t, w.query("*"), 7)

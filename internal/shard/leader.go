@@ -88,7 +88,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 		header.Collections = env.Collections
 	}
 	l.scope = env.scopeFor(header.Scope)
-	header.Format, header.Scope = max(header.Format, version.First), l.scope
+	header.Format, header.Scope = max(header.Format, version.Oldest), l.scope
 	header.Narrowed, header.TheftsSought = header.Narrowed && l.Chosen(), header.TheftsSought || isNew
 	filters, err := l.view.Filters(&header)
 	if err != nil {

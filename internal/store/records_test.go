@@ -76,9 +76,9 @@ func TestACopyStaysWholeWhileFoldsChangeItsPacksVersion(t *testing.T) {
 			return slices.Compact(versions)
 		}
 		d.Apply(d.Edit(m, 3000, map[string]bool{}))
-		require.Equal(t, []int{version.Oldest}, fold("", version.Oldest))
+		require.Equal(t, []int{version.First}, fold("", version.First))
 		d.Apply(d.Edit(m, 3000, map[string]bool{}))
-		require.Equal(t, slices.Compact([]int{version.Oldest, version.PacksInColumns}), fold("app.test.c/", version.PacksInColumns))
+		require.Equal(t, slices.Compact([]int{version.First, version.PacksInColumns}), fold("app.test.c/", version.PacksInColumns))
 		require.Equal(t, []int{version.PacksInColumns}, fold("", version.PacksInColumns))
 		d.Apply(d.Edit(m, 3000, map[string]bool{}))
 		require.Equal(t, []int{version.PacksInColumns, version.Sixth}, fold("app.test.c/", version.Newest))

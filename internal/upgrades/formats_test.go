@@ -108,6 +108,7 @@ func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 			dir, want := t.TempDir(), contentsOf(t, "testdata/formats/"+format)
 			require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, NoExclusions: true, Logger: slog.New(slog.DiscardHandler)}, &whole))
 			engine := startOffline(t.Context(), t, want.config(dir))
+			requireRaised(t, engine)
 			want.requireReplies(t, engine)
 			requireResumed(t, engine, want.Feed)
 		})
@@ -198,6 +199,7 @@ func (c contents) requireReplies(t *testing.T, engine *atmirror.Engine) {
 func servesContents(ctx context.Context, t *testing.T, dir, fixture string) {
 	want := contentsOf(t, fixture)
 	engine := startOffline(ctx, t, want.config(dir))
+	requireRaised(t, engine)
 	want.requireReplies(t, engine)
 	require.Equal(t, want.Feed, backlog(t, engine, len(want.Feed)))
 	awaitUpgrade(t, engine)

@@ -9,7 +9,7 @@ import "fmt"
 
 // The versions.
 const (
-	// First is where data of formats 1 to 3 arrives, in a step that stops all nodes. No program writes those any more.
+	// First follows formats 1 to 3, which had no cluster version.
 	First = 4
 	// PacksInColumns keep records in fewer bytes.
 	PacksInColumns = 5
@@ -20,7 +20,8 @@ const (
 )
 
 // Oldest and Newest bound this program's range. Oldest must not pass the last release's Newest.
-const Oldest, Newest = First, Seventh
+// Data of an earlier version is raised to Oldest by a restore, or by a start after all nodes were stopped.
+const Oldest, Newest = Sixth, Seventh
 
 // Range is the versions at which a node can work.
 type Range struct {

@@ -16,7 +16,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/query"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 func TestLatestOrderSeeds(t *testing.T) { playSeeds(t, "TestLatestOrderChild", 4) }
@@ -250,7 +249,7 @@ func (a *archived) copyUploads() (repeat func()) {
 	}
 }
 
-var orderStories = []func(*archived){firstShardGoesBack, scheduleAfterARestore, ordersWhileTheStoreIsDown, backupFromBeforeTheRaise, manyUploads, backupDuringAnErasure}
+var orderStories = []func(*archived){firstShardGoesBack, scheduleAfterARestore, ordersWhileTheStoreIsDown, manyUploads, backupDuringAnErasure}
 
 func TestTheLatestOrderHolds(t *testing.T) { playSeeds(t, "TestOrderStoriesChild", len(orderStories)) }
 
@@ -327,26 +326,6 @@ func ordersWhileTheStoreIsDown(a *archived) {
 	a.found(folder)
 	a.awaitServed(slices.Concat(a.did(0), a.did(1), a.did(2))...)
 	require.Zero(a.t, a.exclusions())
-}
-
-func backupFromBeforeTheRaise(a *archived) {
-	a.cfg.Versions = version.Range{Oldest: version.First, Newest: version.PacksInColumns}
-	a.foundWithSchedule()
-	lift := a.excludeFour()
-	a.save()
-	require.NoError(a.t, a.nodes[0].Hide(a.ctx, a.did(3)))
-	a.cfg.Versions = version.Program()
-	a.restartAllWith(func(cfg *engine.Config) { cfg.Versions = version.Program() })
-	a.awaitBalance()
-	_, err := a.nodes[0].Cluster().RaiseVersion(a.ctx)
-	for _, n := range a.nodes {
-		require.Equal(a.t, version.Newest, n.Cluster().ActiveVersion())
-	}
-	require.NoError(a.t, errors.Join(err, errors.Join(lift()...), a.nodes[0].Erase(a.ctx, a.did(4))))
-	a.killAll()
-	a.found(folder)
-	a.awaitServed(slices.Concat(a.did(0), a.did(1), a.did(2))...)
-	require.Equal(a.t, query.Exclusions{Erased: a.did(4), Blocked: a.did(3)}, a.exclusions())
 }
 
 func backupDuringAnErasure(a *archived) {

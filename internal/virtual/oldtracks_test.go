@@ -7,22 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/engine"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
-var oldTrackStories = []struct{ scheduled, narrowed bool }{{}, {scheduled: true}, {narrowed: true}}
-
-func TestARecoveryKeepsTracksFromBeforeTheRaise(t *testing.T) {
-	playSeeds(t, "TestOldTracksChild", len(oldTrackStories))
-}
+func TestARecoveryKeepsTheReposOfANarrowedMirror(t *testing.T) { playSeeds(t, "TestOldTracksChild", 1) }
 
 func TestOldTracksChild(t *testing.T) {
 	withBucket(t, func(a *archived) {
-		t, story := a.t, oldTrackStories[*from%uint64(len(oldTrackStories))]
-		a.cfg.Shards, a.cfg.Replicas, a.cfg.Chosen, a.cfg.Backups.To = 3, 1, !story.narrowed, pick(story.scheduled, folder, "")
-		if !story.narrowed {
-			a.cfg.Versions = version.Range{Oldest: version.First, Newest: version.PacksInColumns}
-		}
+		t := a.t
+		a.cfg.Shards, a.cfg.Replicas, a.cfg.Backups.To = 3, 1, ""
 		a.found("")
 		a.awaitBalance()
 		repos := a.reposAwayFromTheFirstNode(2)
@@ -31,22 +23,13 @@ func TestOldTracksChild(t *testing.T) {
 		a.awaitServed(dropped...)
 		a.save()
 		require.NoError(t, a.nodes[0].Untrack(a.ctx, dropped))
-		if !story.narrowed {
-			require.NoError(t, a.nodes[0].Track(a.ctx, kept))
-		}
 		a.awaitServed(kept...)
-		a.restartWith(func(c *engine.Config) { c.Versions, c.Chosen = version.Program(), true })
-		if !story.narrowed {
-			_, err := a.nodes[0].Cluster().RaiseVersion(a.ctx)
-			require.NoError(t, err)
-		}
+		a.restartWith(func(c *engine.Config) { c.Chosen = true })
 		exported, err := a.nodes[0].Orders(a.ctx, "", 1000)
 		require.NoError(t, err)
 
 		order := a.loseShardOf(repos[0], a.cfg.Backups.To)
-		if !story.scheduled {
-			order.Exclusions = &exported.Exclusions
-		}
+		order.Exclusions = &exported.Exclusions
 		report, err := a.nodes[0].Recover(a.ctx, order)
 		require.NoError(t, err)
 		require.True(t, report.LosesTracks)

@@ -8,18 +8,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/labels"
 	"github.com/larkfeed/atmirror/internal/labels/labelstest"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/testenv"
-	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/sim"
 )
 
 // See journal/bugs/open-marks-and-salvages.md.
 var openMarkStories = []func(*archived){
-	salvageLosesTracksBeforeTheRaise, recoveryLosesARetrackBeforeTheRaise, salvageLacksOnlyAnEmptyShard, countAfterATrackInAWholeMirror,
+	salvageLacksOnlyAnEmptyShard, countAfterATrackInAWholeMirror,
 	recoveryLacksListedLabels, recoveryFromANamedSalvage, salvageWithAStaleExport,
 }
 
@@ -34,43 +32,10 @@ func TestOpenMarksChild(t *testing.T) {
 	})
 }
 
-func salvageLosesTracksBeforeTheRaise(a *archived) {
-	a.cfg.Chosen, a.cfg.Versions = true, version.Range{Oldest: version.First, Newest: version.PacksInColumns}
-	a.found("")
-	require.NoError(a.t, a.nodes[0].Track(a.ctx, a.allDIDs()))
-	a.awaitServed(a.allDIDs()...)
-	a.loseShardOf(0, "")
-	a.cfg.Exclusions.Erased = []string{}
-	a.salvageAndRestore()
-	a.expectAnUnmarkedLoss(a.did(0)[0])
-}
-
 func (a *archived) expectAnUnmarkedLoss(did string) {
 	time.Sleep(5 * time.Minute)
 	served, gaps := a.isServed(did), a.nodes[0].Gaps()
 	testenv.ExpectFailure(a.t, func(t assert.TestingT) { assert.True(t, served || gaps != 0) })
-}
-
-func recoveryLosesARetrackBeforeTheRaise(a *archived) {
-	a.cfg.Chosen, a.cfg.Versions = true, version.Range{Oldest: version.First, Newest: version.PacksInColumns}
-	a.found("")
-	a.awaitBalance()
-	repo := a.reposAwayFromTheFirstNode(1)[0]
-	require.NoError(a.t, a.nodes[0].Track(a.ctx, a.did(repo)))
-	a.awaitServed(a.did(repo)...)
-	require.NoError(a.t, a.nodes[0].Untrack(a.ctx, a.did(repo)))
-	a.save()
-	require.NoError(a.t, a.nodes[0].Track(a.ctx, a.did(repo)))
-	a.awaitServed(a.did(repo)...)
-	a.restartWith(func(c *engine.Config) { c.Versions = version.Program() })
-	_, err := a.nodes[0].Cluster().RaiseVersion(a.ctx)
-	require.NoError(a.t, err)
-	exported, err := a.nodes[0].Orders(a.ctx, "", 1000)
-	require.NoError(a.t, err)
-	order := a.loseShardOf(repo, folder)
-	order.Exclusions = &exported.Exclusions
-	a.recoverWhole(order)
-	a.expectAnUnmarkedLoss(a.did(repo)[0])
 }
 
 func salvageLacksOnlyAnEmptyShard(a *archived) {

@@ -14,13 +14,12 @@ import (
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/export"
 	"github.com/larkfeed/atmirror/internal/query"
-	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/sim"
 )
 
 var restoreStories = []func(*archived){
 	mixedScopes, mixedApps, mixedConsumers, exportDuringTheBackup, backupOfAnAcceptedLoss, salvageOfAnAcceptedLoss, salvageDuringARefill,
-	acceptedLossBeforeTheRaise, salvageWithoutAShard,
+	salvageWithoutAShard,
 }
 
 func TestARestoreKeepsWhatTheMirrorLastKnew(t *testing.T) {
@@ -144,23 +143,6 @@ func backupOfAnAcceptedLoss(a *archived) {
 	a.save()
 	a.killAll()
 	a.found(folder)
-	a.requireLossUntilMended(want)
-}
-
-func acceptedLossBeforeTheRaise(a *archived) {
-	a.cfg.Versions = version.Range{Oldest: version.First, Newest: version.PacksInColumns}
-	want := a.recoverWithoutAHost()
-	a.cfg.Versions = version.Program()
-	for i := range a.configs {
-		a.configs[i].Versions = a.cfg.Versions
-	}
-	a.restartAll()
-	a.awaitARefillWithoutAHost()
-	acceptPartial(a)
-	a.save()
-	a.killAll()
-	a.found(folder)
-	require.Less(a.t, a.nodes[0].Cluster().ActiveVersion(), version.Sixth)
 	a.requireLossUntilMended(want)
 }
 

@@ -16,12 +16,11 @@ import (
 	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 var oldCopyStories = []func(*archived){
 	plannedByAStaleNode, plannedOutOfReach, oldVotersAreUp, onlyAnOldCopy, damagedLatestCopy, calledByAClusterThatEnds,
-	survivorOfTheLastRelease, laterSalvageWithAHole,
+	laterSalvageWithAHole,
 }
 
 func TestRecoveryWithAnOldCopy(t *testing.T) { playSeeds(t, "TestOldCopyChild", len(oldCopyStories)) }
@@ -188,15 +187,6 @@ func calledByAClusterThatEnds(a *archived) {
 	n := <-founded
 	require.NotNil(a.t, n)
 	a.sockets[n] = process
-}
-
-// survivorOfTheLastRelease cannot say whether it has been in touch.
-func survivorOfTheLastRelease(a *archived) {
-	a.cfg.Versions = version.Range{Oldest: version.First, Newest: version.PacksInColumns}
-	a.foundAndLoad()
-	report, err := a.nodes[0].Recover(a.ctx, a.lose(a.nodes[1:]...))
-	require.NoError(a.t, err)
-	require.Len(a.t, report.MayBeOld, a.cfg.Shards)
 }
 
 // laterSalvageWithAHole has the newest backup be a salvage that lacks a repo and the apps' rows, which a copy has.

@@ -21,7 +21,7 @@ func TestPins(t *testing.T) {
 		write(w)
 		require.NoError(t, kv.EachRow(w.Repr(), func(r kv.Row) { pins.Add(name, fmt.Sprintf("%x = %x.", r.Key, r.Value)) }))
 	}
-	for v := version.Oldest; v <= version.Newest; v++ {
+	for v := version.First; v <= version.Newest; v++ {
 		pinRows(fmt.Sprint("pack-", v), func(w *store.Writes) {
 			p := store.NewPacker(2, v)
 			defer p.Close()

@@ -53,7 +53,7 @@ func (d *Disk) Entry(path string) atp.Entry {
 // Pack varies the version with the entries, so that the tests which fold and back up also do so across a raise.
 func (d *Disk) Pack(copyID uint64, entries []atp.Entry) {
 	d.Write(func(w *store.Writes) {
-		p := store.NewPacker(copyID, []int{version.Oldest, version.Newest}[len(entries)%2])
+		p := store.NewPacker(copyID, []int{version.First, version.Newest}[len(entries)%2])
 		defer p.Close()
 		for _, e := range entries {
 			p.Add(w, e)
@@ -85,7 +85,7 @@ func (d *Disk) Edit(m Records, n int, touched map[string]bool) *store.Writes {
 			op = atp.Op{Action: atp.Delete, Path: e.Path}
 			delete(m, e.Path)
 		}
-		w.PutOp(CopyID, op, []int{version.Oldest, version.Newest}[len(m)%2])
+		w.PutOp(CopyID, op, []int{version.First, version.Newest}[len(m)%2])
 	}
 	return w
 }

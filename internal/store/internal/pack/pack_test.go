@@ -35,7 +35,7 @@ func requireBack(t testing.TB, rows []kv.Row) {
 	slices.SortStableFunc(rows, func(a, b kv.Row) int { return bytes.Compare(a.Key, b.Key) })
 	rows = slices.CompactFunc(rows, func(a, b kv.Row) bool { return bytes.Equal(a.Key, b.Key) })
 	same := func(a, b kv.Row) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }
-	for v := version.Oldest; v <= version.Newest; v++ {
+	for v := version.First; v <= version.Newest; v++ {
 		var all []kv.Row
 		for _, pack := range packAll(rows, v) {
 			got, err := Decode(pack)
@@ -107,7 +107,7 @@ func FuzzPackedRecordsComeBack(f *testing.F) {
 func FuzzADamagedPackCausesNoPanic(f *testing.F) {
 	rng := rand.New(rand.NewPCG(3, 4))
 	for i := range 200 {
-		pack := packAll(randomRows(rng), min(version.Oldest+i%2, version.Newest))[0]
+		pack := packAll(randomRows(rng), min(version.First+i%2, version.Newest))[0]
 		pack[rng.IntN(len(pack))] ^= 1 << rng.IntN(8)
 		f.Add(pack[:len(pack)-rng.IntN(2)*rng.IntN(len(pack))])
 	}

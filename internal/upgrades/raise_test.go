@@ -1,0 +1,79 @@
+package upgrades_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/version"
+)
+
+const secret = "a secret for tests only"
+
+// oldMember answers greetings as a running node does that writes an old format, and returns its address.
+func oldMember(t *testing.T, format int) string {
+	type hello struct {
+		Format, Newest int
+		Cluster        string
+	}
+	conf, err := peer.TLS(secret, "")
+	require.NoError(t, err)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	calls := rpc.New(t.Context(), nil, new(syncx.Gate))
+	rpc.HandleAny(calls, "cluster.hello", func(context.Context, peer.Header, struct{}) (hello, error) {
+		return hello{Format: format, Newest: format + 1, Cluster: "old"}, nil
+	})
+	t.Cleanup(calls.Service.Serve(listener, conf))
+	return listener.Addr().String()
+}
+
+func filesIn(t *testing.T, dir string) map[string]string {
+	files := map[string]string{}
+	require.NoError(t, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		data, _ := os.ReadFile(path) // A folder has none.
+		files[path] = string(data)
+		return err
+	}))
+	return files
+}
+
+func TestBesideAnOldClusterANodeExitsWithItsDiskUntouched(t *testing.T) {
+	t.Parallel()
+	for format := 1; format < version.Oldest; format++ {
+		for _, dir := range []string{copyNode(t, fmt.Sprint("testdata/formats/", format)), t.TempDir()} {
+			before := filesIn(t, dir)
+			_, err := atmirror.Start(t.Context(), atmirror.Config{
+				Dir: dir, Listen: "127.0.0.1:0", Relays: []string{"http://127.0.0.1:1"}, PLC: "http://127.0.0.1:1", Logger: slog.New(slog.DiscardHandler),
+				PeerListen: fmt.Sprint("127.0.0.1:", testenv.FreePorts(t, 1)), Join: []string{oldMember(t, format)}, Secret: secret,
+			})
+			require.ErrorContains(t, err, "stop all nodes")
+			require.Equal(t, before, filesIn(t, dir), "format %d", format)
+		}
+	}
+}
+
+// requireRaised expects the oldest version that runs, so that the last release can still take over.
+func requireRaised(t *testing.T, engine *atmirror.Engine) {
+	resp, err := http.Get("http://" + engine.Addr() + "/v1/cluster")
+	require.NoError(t, err)
+	defer resp.Body.Close()
+	var status struct{ Version cluster.VersionStatus }
+	require.NoError(t, json.NewDecoder(resp.Body).Decode(&status))
+	require.Equal(t, []int{version.Oldest, version.Oldest}, []int{status.Version.Active, status.Version.Required})
+}
