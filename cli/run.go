@@ -54,7 +54,7 @@ type runCmd struct {
 	FeedSize byteSize      `group:"Feed" placeholder:"SIZE" help:"Most log of changes, over all shards (default a tenth of the disk, up to 400GB)."`
 
 	TapCollections []string      `group:"Tap" env:"ATMIRROR_TAP_COLLECTIONS,TAP_COLLECTION_FILTERS" placeholder:"NSID" help:"Send only these collections on /channel."`
-	TapAckTimeout  time.Duration `group:"Tap" env:"ATMIRROR_TAP_ACK_TIMEOUT,TAP_RETRY_TIMEOUT" placeholder:"TIME" help:"Wait for an ack on /channel before an event is sent again (default 1m)."`
+	TapAckTimeout  time.Duration `group:"Tap" env:"ATMIRROR_TAP_ACK_TIMEOUT,TAP_RETRY_TIMEOUT" placeholder:"TIME" help:"How long an app may take over an event, before it is sent again (default 1m)."`
 	TapWebhook     string        `group:"Tap" env:"ATMIRROR_TAP_WEBHOOK,TAP_WEBHOOK_URL" placeholder:"URL" help:"Post each event to this URL, in place of /channel."`
 	TapPassword    string        `group:"Tap" env:"ATMIRROR_TAP_PASSWORD,TAP_ADMIN_PASSWORD" placeholder:"TEXT" help:"Password that opens only Tap's routes, and is sent to the webhook. Prefer the variable."`
 

@@ -133,7 +133,7 @@ func (s *Service) audit(h *hub, shard int) {
 		case held.Opened != 0 && state.Lapsed: // An operator who sees that empties the app, which must then get nothing until the drop.
 			h.stop(changelog.ErrLapsed)
 		case state.Erasures <= own.rid.Load() && state.SetAside <= own.setAside:
-		case syncx.Sleep(h.ctx, erasurePatience) && own.acked.Load() >= state.Head && h.queue.keepDoubts(shard, s.withoutErased(h.ctx, h.queue.doubted(shard))):
+		case syncx.Sleep(h.ctx, erasurePatience) && own.acked.Load() >= state.Head:
 			own.ridOf(state)
 		default:
 			h.stop(errErased)

@@ -18,7 +18,6 @@ func TestRepeatsEndThoughEveryCopyIsAckedLate(t *testing.T) {
 			r.appendRecords(app.Commit, alice, 2+rev, 1)
 		}
 		r.read(0, 1<<30)
-		r.queue.shared = true
 		acks := map[int][]uint64{}
 		var last, newest uint64
 		for second := range 500 {

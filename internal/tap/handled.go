@@ -51,7 +51,7 @@ func (q *queue) handled(shard int) *handled {
 		}
 	}
 	for _, run := range q.windows[shard].runs {
-		if run.state != done && !run.repeat {
+		if run.state != done {
 			r.repos[run.did] = r.repos[run.did].earlier(run.point())
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -34,14 +33,12 @@ type hub struct {
 	stop   context.CancelCauseFunc
 	done   sync.WaitGroup
 	// leases has a lease for each attachment, by its ID.
-	leases  sync.Map
-	clients atomic.Int32
+	leases sync.Map
 
 	// home is the shard whose leader runs it: the first that answers.
 	home      int
 	shards    []auditedShard
 	inherited []legacy // by shard
-	bequest   bequest  // that its node had as it began
 }
 
 type lease struct {
@@ -65,7 +62,7 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 	if lead == nil || s.closed {
 		return nil, rpc.ErrRetry
 	}
-	h := &hub{home: home, queue: newQueue(s.node.Shards()), places: make([]places, s.node.Shards()), bequest: s.heir.bequest()}
+	h := &hub{home: home, queue: newQueue(s.node.Shards()), places: make([]places, s.node.Shards())}
 	h.ctx, h.stop = context.WithCancelCause(lead.Context())
 	abort := context.AfterFunc(ctx, func() { h.stop(ctx.Err()) })
 	if answers := s.beginAudit(h); firstOf(answers, home) < home {
@@ -80,10 +77,13 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 		return nil, err
 	}
 	h.sub = sub
-	if age := s.node.LogAge(); age != 0 {
-		h.queue.fitLog(age)
+	age := s.node.LogAge() // The queue's own waits must not make the consumer fall out of the log.
+	h.queue.holdFor, h.queue.checkPatience = holdTime(s.cfg.AckTimeout, age), min(checkPatience, cmp.Or(age/4, checkPatience))
+	for shard := range h.places {
+		h.inherited = append(h.inherited, last.legacy(shard))
 	}
 	if last != nil && rereads(context.Cause(last.ctx)) {
+		h.queue.inheritHolds(last.queue)
 		h.queue.inheritChecks(last.queue)
 	}
 	h.done.Go(func() { s.checkHandles(h) })
@@ -91,9 +91,7 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 	for shard := range h.places {
 		reader := feed.Read(sub, func(_ int, items []changelog.Item) ([]changelog.Item, error) { return items, nil }, shard)
 		r := &renderer{shard: shard, shards: len(h.places), filter: s.cfg.Collections, handles: s.handles, shift: s.node.SlotShift()}
-		left := last.legacy(shard)
-		h.inherited = append(h.inherited, left)
-		filling.Go(func() { h.stop(s.fill(h, reader, r, left)) })
+		filling.Go(func() { h.stop(s.fill(h, reader, r, h.inherited[shard])) })
 		filling.Go(func() { s.audit(h, shard) })
 	}
 	h.done.Go(func() {
@@ -109,7 +107,6 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 type legacy struct {
 	of      store.Connection
 	handled *handled
-	doubts  map[string]*doubt
 }
 
 // rereads reports whether a hub has stopped only so that the logs are read again.
@@ -127,8 +124,9 @@ func (h *hub) legacy(shard int) legacy {
 		return inherited
 	} else if former != inherited.of {
 		inherited = legacy{}
+		h.queue.follow(shard, own) // in case it read nothing
 	}
-	return legacy{own, h.queue.handled(shard).after(inherited.handled), h.queue.doubted(shard)}
+	return legacy{own, h.queue.handled(shard).after(inherited.handled)}
 }
 
 // checkKept refuses a filter that asks for what the mirror does not keep now.
@@ -143,7 +141,6 @@ func (s *Service) checkKept(ctx context.Context) error {
 func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *renderer, left legacy) error {
 	idle := time.NewTicker(idleEvery)
 	defer idle.Stop()
-	begun := false
 	for permitted, acked := uint64(0), uint64(0); h.ctx.Err() == nil; {
 		h.queue.awaitRoom(h.ctx, r.shard)
 		chunk, ok, err := reader.Next(idle.C)
@@ -163,18 +160,12 @@ func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *rendere
 		p.end = chunk.Next.NextSlot()
 		own, former := h.sub.Connection(r.shard)
 		if former == left.of {
-			if p.handled = left.handled; len(left.doubts) > 0 {
-				h.queue.inheritDoubts(s.withoutErased(h.ctx, left.doubts))
-				left.doubts = nil
-			}
+			p.handled = left.handled
+		} else if own.Opened != 0 {
+			h.queue.follow(r.shard, own)
 		}
 		if acked == 0 && len(chunk.Value) > 0 {
 			acked = chunk.Value[0].Slot // The reader began at the saved ack.
-		}
-		if begins := cmp.Or(acked, p.end); !begun && begins != 0 {
-			if begun = true; former != left.of {
-				s.inherit(h, r.shard, former, begins)
-			}
 		}
 		if p.beyond() > permitted {
 			wish := changelog.Wish{Name: Consumer, Connection: own, Shift: chunk.Value[0].Shift, Acked: acked}
@@ -191,11 +182,6 @@ func (s *Service) fill(h *hub, reader *feed.Reader[[]changelog.Item], r *rendere
 }
 
 func (s *Service) tend(h *hub) {
-	reports := make(chan []uint64, 1)
-	var saving sync.WaitGroup
-	saving.Go(func() { s.saveAcks(h, reports) })
-	defer saving.Wait()
-	defer close(reports)
 	tick := time.NewTicker(sweepEvery)
 	defer tick.Stop()
 	var warned time.Time
@@ -203,20 +189,29 @@ func (s *Service) tend(h *hub) {
 		select {
 		case <-tick.C:
 		case <-h.ctx.Done():
-			h.queue.stop()
 			going = false
 		}
 		acked, late := h.queue.sweep(time.Now().Add(-s.cfg.AckTimeout))
-		select {
-		case <-reports: // This one replaces it.
-		default:
-		}
-		if reports <- acked; h.queue.owes() {
+		if h.save(acked); h.queue.owes() {
 			h.stop(errShedEventsDue)
 		}
 		if late != "" && time.Since(warned) > time.Minute {
 			s.cfg.Logger.Warn("an event on /channel got no ack, so it is sent again and its repo waits", "did", late, "timeout", s.cfg.AckTimeout)
 			warned = time.Now()
+		}
+	}
+}
+
+// save passes on the slots that the saved position may reach.
+func (h *hub) save(slots []uint64) {
+	cursor := make(feed.Cursor, len(slots))
+	for shard, slot := range slots {
+		cursor[shard] = h.places[shard].before(slot)
+	}
+	h.sub.Ack(cursor)
+	for shard, p := range cursor {
+		if p.Log != 0 {
+			h.shards[shard].acked.Store(p.Log)
 		}
 	}
 }
@@ -229,10 +224,7 @@ func (s *Service) serveEvents(ctx context.Context, home int, id uint64, w io.Wri
 	}
 	c := &client{reports: true}
 	f, left := &flow{client: c, reported: syncx.NewSignal()}, make(chan struct{})
-	if h.clients.Add(1) > 1 {
-		h.queue.locked(func() { h.queue.shared = true })
-	}
-	leave := sync.OnceFunc(func() { h.clients.Add(-1); h.queue.leave(c); close(left) })
+	leave := sync.OnceFunc(func() { h.queue.leave(c); close(left) })
 	defer leave()
 	defer context.AfterFunc(ctx, leave)()
 	defer context.AfterFunc(h.ctx, leave)()

@@ -25,11 +25,12 @@ const (
 
 // delivery is an event on its way to a webhook.
 type delivery struct {
-	id    uint64
-	event []byte
-	waits backoff.ExponentialBackOff
-	lane  *lane
-	class class // that it was taken as
+	id     uint64
+	event  []byte
+	waits  backoff.ExponentialBackOff
+	lane   *lane
+	failed bool
+	class  class // that it was taken as
 }
 
 // class is a list of lanes. Live events go first. The others take turns, so that none shuts another out.
@@ -61,11 +62,9 @@ type outbox struct {
 	// request for it could reach the app after the repo's next event.
 	inHand map[uint64]bool
 	lanes  map[string]*lane
-	// heldBack has the repos for which an earlier hub has a request open.
-	heldBack map[string]bool
-	lists    [classes][]*lane // of those that may make a request
-	open     [classes]int
-	turn     class
+	lists  [classes][]*lane // of those that may make a request
+	open   [classes]int
+	turn   class
 }
 
 func newOutbox(q *queue) *outbox {
@@ -79,9 +78,12 @@ func (o *outbox) take() *delivery {
 	for !o.client.gone {
 		if d := o.nextLocked(); d == nil {
 			o.work.Wait()
-		} else if r, _ := o.unackedLocked(d.id); r == nil {
+		} else if r, i := o.unackedLocked(d.id); r == nil {
 			o.forgetLocked(d) // It has been shed.
 		} else {
+			if d.failed { // The app may still be working on it, whatever a proxy has answered.
+				o.holdLocked(r, r.events[i])
+			}
 			o.work.Signal() // A run wakes one taker, however many events it has.
 			return d
 		}
@@ -134,7 +136,7 @@ func (l *lane) class() class {
 }
 
 func (o *outbox) mayPostLocked(l *lane) bool {
-	return len(l.fresh)+len(l.retries) > 0 && l.open < l.share && !o.heldBack[l.did]
+	return len(l.fresh)+len(l.retries) > 0 && l.open < l.share
 }
 
 func (o *outbox) listLocked(l *lane) {
@@ -199,7 +201,7 @@ func (o *outbox) ack(d *delivery) {
 
 // retry takes back a delivery whose request took so long to fail.
 func (o *outbox) retry(d *delivery, took time.Duration) {
-	d.event = bytes.Clone(d.event) // It would hold its whole run's memory.
+	d.event, d.failed = bytes.Clone(d.event), true // It would hold its whole run's memory.
 	o.locked(func() {
 		d.lane.share, d.lane.hangs = max(d.lane.share/2, 1), took >= hangingAfter
 		o.endLocked(d)
@@ -210,28 +212,6 @@ func (o *outbox) retry(d *delivery, took time.Duration) {
 			o.listLocked(d.lane)
 		})
 	})
-}
-
-// doubt notes that the app may still be working on a delivery.
-func (o *outbox) doubt(d *delivery) {
-	o.locked(func() {
-		if r, _ := o.unackedLocked(d.id); r != nil {
-			o.doubtLocked(r, d.id, true)
-		}
-	})
-}
-
-// holdBack names all the repos that must wait from now on.
-func (o *outbox) holdBack(dids map[string]bool) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	before := o.heldBack
-	o.heldBack = dids
-	for did := range before {
-		if l := o.lanes[did]; l != nil {
-			o.listLocked(l)
-		}
-	}
 }
 
 func (o *outbox) close() { o.leave(&o.client) }

@@ -25,7 +25,7 @@ var heldBytes = int(memory.Share(256<<20, 16))
 type state uint8
 
 const (
-	waiting   state = iota // for the acks of earlier events of its repo
+	waiting   state = iota // for the acks of earlier events of its repo, or for a hold
 	undecided              // an identity event, until its handle has been checked
 	ready                  // for a client to take
 	sent                   // to a client, which has until the timeout to ack it
@@ -40,10 +40,12 @@ type run struct {
 	change   uint64 // where its change began
 	first    uint64 // the slot of events[0]
 	at       uint64 // its position in the log
+	order    uint64 // rises among the events of one record or identity, whatever the slots
 	group    uint64 // runs with the same group may be in flight together
 	urgent   bool   // it goes before backfill
 	identity bool
-	repeat   bool  // It comes from a [doubt].
+	status   bool  // It tells the account's status, on which the repo's later events may depend.
+	deletion bool  // of the account
 	replaces point // is that of an unsent event whose news it brings, if any
 
 	events [][]byte // frames; nil once acked, or if filtered out
@@ -77,7 +79,11 @@ type client struct {
 
 // hasYetToReach reports whether a run is still on its way to the client, or waits there behind events that are being acked.
 func (c *client) hasYetToReach(r *run) bool {
-	return c.reports && c.written.Load() < r.end || c.workingAt != 0 && c.workingAt <= r.end || c.workingOn[r.did]
+	return c.isBefore(r.end) || c.workingOn[r.did]
+}
+
+func (c *client) isBefore(end uint64) bool {
+	return c.reports && c.written.Load() < end || c.workingAt != 0 && c.workingAt <= end
 }
 
 // repoQueue keeps one repo's events in order. It exists while any is in flight.
@@ -86,8 +92,9 @@ type repoQueue struct {
 	group    uint64
 	open     int // runs of group that are ready or sent
 	waiting  []*run
-	shed     bool  // its later runs are dropped, for as long as the queue lasts
-	shedFrom point // the first of those
+	aside    []*run // wait for holds, while later ones go ahead
+	shed     bool   // its later runs are dropped, for as long as the queue lasts
+	shedFrom point  // the first of those
 }
 
 // window is the part of one shard's log that is in memory.
@@ -98,6 +105,9 @@ type window struct {
 	beyond      point  // is above the slot of every event that it has had, at the position of the last
 	ready, held int    // bytes
 	room        sync.Cond
+
+	holds   holds
+	stopped map[string]*repoQueue // those with a run that waits for a hold
 
 	deferred       *deferredRepos
 	lateAtDeferral int  // bytes
@@ -115,11 +125,9 @@ type queue struct {
 	checking     map[string]*uncheckedHandle // by DID
 	urgent, bulk []*run                      // ready ones, and some that were acked meanwhile
 	working      []*client                   // those with a workingAt
-	doubts       doubts
-	holdFor      time.Duration // how long a doubt may hold the saved position, or 0 for as long as it lasts
+	holdFor      time.Duration
+	holdKeys     int
 	unacked      int
-	shared       bool // It has had several clients at once.
-	stopped      bool
 	due          bool // events that were shed can be sent now
 	work         sync.Cond
 
@@ -133,16 +141,11 @@ type queue struct {
 func newQueue(shards int) *queue {
 	q := &queue{now: time.Now, windows: make([]window, shards), windowBytes: heldBytes / shards, repoQueues: map[string]*repoQueue{}, checking: map[string]*uncheckedHandle{}}
 	q.work.L, q.checkDue.L, q.checkPatience, q.postponed = &q.mu, &q.mu, checkPatience, map[int64][]*uncheckedHandle{}
-	q.doubts = doubts{byRepo: map[string]*doubt{}, byID: map[uint64]*doubt{}}
+	q.holdFor = holdTime(defaultAckTimeout, 0)
 	for shard := range shards {
-		q.windows[shard].room.L = &q.mu
+		q.windows[shard].room.L, q.windows[shard].stopped = &q.mu, map[string]*repoQueue{}
 	}
 	return q
-}
-
-// fitLog keeps the queue's own waits from making the consumer fall out of a log that is kept for so long.
-func (q *queue) fitLog(age time.Duration) {
-	q.checkPatience, q.holdFor = min(checkPatience, age/4), age/4
 }
 
 // awaitRoom returns once more of a shard's log is wanted, or ctx has ended.
@@ -160,7 +163,7 @@ func (q *queue) awaitRoom(ctx context.Context, shard int) {
 }
 
 func (q *queue) hasRoomLocked(w *window) bool {
-	return w.ready < readyBytes && !q.fullLocked(w)
+	return w.ready < readyBytes && !q.fullLocked(w) && q.holdKeys < mostHolds
 }
 
 func (q *queue) fullLocked(w *window) bool { return w.held >= q.windowBytes }
@@ -178,6 +181,9 @@ func (q *queue) add(shard int, p page) {
 	w := &q.windows[shard]
 	if len(p.runs) > 0 {
 		w.beyond = point{p.beyond(), p.runs[len(p.runs)-1].at}
+	}
+	for _, r := range p.runs {
+		w.holds.pin(r)
 	}
 	if p.handled != nil {
 		w.repeating = p.handled.readings[0].exceeds(w.beyond)
@@ -224,30 +230,37 @@ func (q *queue) enterLocked(r *run) {
 	}
 	if l.shed {
 		q.dropLocked(r)
-	} else if l.group == r.group && len(l.waiting) == 0 {
-		l.open++
-		q.setLocked(r, ready)
 	} else {
 		r.state, l.waiting = waiting, append(l.waiting, r)
+		q.releaseLocked(r.did, l)
 	}
 }
 
-// leaveLocked finishes a run, and releases what waited for its group.
+// leaveLocked finishes a run.
 func (q *queue) leaveLocked(r *run) {
 	q.setLocked(r, done)
 	l := q.repoQueues[r.did]
-	if l.open--; l.open > 0 {
-		return
-	} else if l.shed && len(l.waiting) == 0 {
+	l.open--
+	q.releaseLocked(r.did, l)
+}
+
+// releaseLocked lets go what waits for no ack and no hold. Other records' events pass a single one that waits for a hold.
+func (q *queue) releaseLocked(did string, l *repoQueue) {
+	w := &q.windows[l.shard]
+	for len(l.waiting) > 0 && (l.open == 0 || l.waiting[0].group == l.group) {
+		if r := l.waiting[0]; !w.holds.stop(r) {
+			l.group, l.open = r.group, l.open+1
+			q.setLocked(pop(&l.waiting), ready)
+		} else if w.stopped[did] = l; r.status || len(r.events) > 1 {
+			return
+		} else {
+			l.aside = append(l.aside, pop(&l.waiting))
+		}
+	}
+	if idle := l.open+len(l.waiting)+len(l.aside) == 0; idle && l.shed {
 		q.due = true
-		return
-	}
-	if len(l.waiting) == 0 {
-		delete(q.repoQueues, r.did)
-		return
-	}
-	for l.group = l.waiting[0].group; len(l.waiting) > 0 && l.waiting[0].group == l.group; l.open++ {
-		q.setLocked(pop(&l.waiting), ready)
+	} else if idle {
+		delete(q.repoQueues, did)
 	}
 }
 
@@ -297,11 +310,10 @@ func (q *queue) take(c *client, dst []byte, now time.Time) []byte {
 	for _, from := range []*[]*run{&q.urgent, &q.bulk} {
 		for !c.gone && len(*from) > 0 && len(dst) < batchBytes {
 			if r := pop(from); r.state == ready {
-				q.sendLocked(r, c, now)
 				for _, frame := range r.events {
 					dst, c.taken = append(dst, frame...), c.taken+uint64(len(frame))
 				}
-				r.end = c.taken
+				q.sendLocked(r, c, now)
 			}
 		}
 	}
@@ -309,10 +321,13 @@ func (q *queue) take(c *client, dst []byte, now time.Time) []byte {
 }
 
 func (q *queue) sendLocked(r *run, c *client, now time.Time) {
-	if q.noteSendingLocked(r, c); r.client == nil {
+	again := q.windows[r.shard].holds.wentOut(r)
+	if r.client == nil {
 		r.since = now
 	}
-	r.client, r.sentAt = c, now
+	if r.client, r.sentAt, r.end = c, now, c.taken; again {
+		q.holdLocked(r, r.events...)
+	}
 	q.setLocked(r, sent)
 }
 
@@ -321,7 +336,7 @@ func (q *queue) unackedLocked(id uint64) (*run, uint64) {
 	shards := uint64(len(q.windows))
 	runs, slot := q.windows[id%shards].runs, id/shards
 	next, _ := slices.BinarySearchFunc(runs, slot+1, func(r *run, slot uint64) int { return cmp.Compare(r.first, slot) })
-	for at := next - 1; at >= 0 && runs[at].at == runs[next-1].at && runs[at].did == runs[next-1].did; at-- { // An inherited repeat can have a run's slots.
+	for at := next - 1; at >= 0 && runs[at].at == runs[next-1].at && runs[at].did == runs[next-1].did; at-- { // An inherited check can have a run's slots.
 		r := runs[at]
 		if i := slot - r.first; r.client != nil && i < uint64(len(r.events)) && r.events[i] != nil {
 			return r, i
@@ -347,8 +362,6 @@ func (q *queue) ack(ids []uint64) (unacked int) {
 			if r.left--; r.left == 0 {
 				q.leaveLocked(r)
 			}
-		} else {
-			q.answeredAgainLocked(id)
 		}
 	}
 	return q.unacked
@@ -361,7 +374,7 @@ func (q *queue) leave(c *client) {
 }
 
 // sweep takes back events that were sent before a deadline or to a client that
-// has left. It returns the slots before which all is acked, and the repo of
+// has left. It returns the slots before which all is acked and nothing is held, and the repo of
 // an event that timed out, if any did.
 func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 	q.mu.Lock()
@@ -391,16 +404,14 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 			w.runs = slices.DeleteFunc(w.runs, isDone)
 			slices.SortFunc(w.runs, bySlot)
 		}
-		q.makeRoomLocked(w)
+		held := q.endHoldsLocked(w)
+		if q.makeRoomLocked(w); q.hasRoomLocked(w) {
+			w.room.Signal()
+		}
 		q.due = q.due || q.deferredDueLocked(w)
-		acked = append(acked, min(w.end, cmp.Or(w.shedFrom, w.end)))
+		acked = append(acked, min(held, w.end, cmp.Or(w.shedFrom, w.end)))
 		for _, r := range w.runs {
 			acked[shard] = min(acked[shard], r.resume)
-		}
-	}
-	for _, d := range q.doubts.byRepo {
-		if q.holdLocked(d) {
-			acked[d.shard] = min(acked[d.shard], d.later[1].resume)
 		}
 	}
 	for _, c := range q.working {
@@ -409,6 +420,5 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 	}
 	q.working = nil
 	q.wakeChecksLocked()
-	q.settleDoubtsLocked()
 	return acked, late
 }

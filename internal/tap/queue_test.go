@@ -69,8 +69,12 @@ func (r *rig) restart(from []uint64) {
 			r.handled[shard] = r.queue.handled(shard)
 		}
 	}
+	former := r.queue
 	r.queue, r.renderers, r.next, r.claims, r.client = newQueue(len(from)), nil, nil, nil, new(client)
 	r.queue.now = func() time.Time { return r.now }
+	if len(r.handled) > 0 {
+		r.queue.inheritHolds(former)
+	}
 	for shard, slot := range from {
 		log := r.logs[shard]
 		next := sort.Search(len(log), func(i int) bool { return log[i].Slot >= slot })
@@ -195,6 +199,9 @@ func TestAnEventWithoutAnAckHoldsOnlyItsRepoAndComesAgain(t *testing.T) {
 	require.Equal(t, first[:1], r.take(new(client)))
 
 	r.queue.ack([]uint64{first[0].ID})
+	require.Empty(t, r.after(0))
+	r.now = r.now.Add(r.queue.holdFor)
+	r.saved()
 	require.Equal(t, held, r.drain()[0].ID)
 	acked, _ = r.queue.sweep(r.now)
 	require.Equal(t, r.ends, acked)
@@ -237,9 +244,16 @@ func TestARepoThatIsNeverAckedLeavesRoomForTheOthers(t *testing.T) {
 	r.queue.ack([]uint64{first[0].ID})
 	require.Empty(t, r.take(r.client))
 	require.True(t, r.queue.owes())
-	saved, _ := r.queue.sweep(r.now)
-	r.restart(saved)
-	require.Equal(t, 19, len(r.drain()), "all that was shed, and nothing that was acked")
+	r.restart(r.saved())
+	require.Empty(t, r.drain(), "they change the record that went out twice")
+	r.now = r.now.Add(r.queue.holdFor)
+	r.saved()
+	all := r.drain()
+	if r.queue.owes() {
+		r.restart(r.saved())
+	}
+	all = append(all, r.drain()...)
+	require.Equal(t, 19, len(all), "all that was shed, and nothing that was acked")
 }
 
 func TestReadingStopsAheadOfTheClients(t *testing.T) {

@@ -94,7 +94,7 @@ func (r *renderer) identity(out *page, part *changelog.Part, base uint64) {
 		b = append(strconv.AppendBool(b, part.Active), `,"status":"`...)
 		r.close(append(append(b, status(part)...), `"}}`...))
 		run := r.take(part, base+slot, r.change, part.Kind != app.Snapshot)
-		run.identity = true
+		run.identity, run.status, run.deletion = true, part.Kind != app.Identity, status(part) == "deleted"
 		out.runs = append(out.runs, run)
 		return run
 	}
@@ -112,9 +112,11 @@ func (r *renderer) identity(out *page, part *changelog.Part, base uint64) {
 	default:
 		unverified := event(slotUnverified, handles.None)
 		c := &uncheckedHandle{did: part.DID, wasVerified: wasVerified, handle: handle, verified: event(slotVerified, handle)}
-		c.verified.state, c.verified.group = undecided, base+slotVerified
+		c.verified.state, c.verified.group, c.verified.status = undecided, base+slotVerified, false
+		c.verified.order++
 		if part.Kind == app.Identity { // It has no other news, so the app keeps its handle meanwhile.
 			unverified.state, c.unverified, c.unchanged = undecided, unverified, part.SameHandle
+			unverified.order++
 		}
 		out.claims = append(out.claims, c)
 	}
@@ -185,7 +187,7 @@ func (r *renderer) close(event []byte) {
 
 // take makes a run of the events written since the last.
 func (r *renderer) take(part *changelog.Part, first, group uint64, urgent bool) *run {
-	out := &run{did: part.DID, shard: r.shard, resume: r.item, at: r.at, change: r.change, first: first, group: group, urgent: urgent, size: len(r.frames)}
+	out := &run{did: part.DID, shard: r.shard, resume: r.item, at: r.at, order: 2 * r.at, change: r.change, first: first, group: group, urgent: urgent, size: len(r.frames)}
 	frames, start := append([]byte(nil), r.frames...), 0
 	out.events = make([][]byte, len(r.ends))
 	for i, end := range r.ends {

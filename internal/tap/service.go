@@ -31,7 +31,7 @@ const (
 type Config struct {
 	// Collections drops the records of other collections. Identity events always pass.
 	Collections collections.Filter
-	// AckTimeout is how long an event may go without an ack before it is sent again. Zero means a minute.
+	// AckTimeout is how long an event may go without an ack before it is sent again, and how long it is then held. Zero means a minute.
 	AckTimeout time.Duration
 	Webhook    Webhook
 	Logger     *slog.Logger
@@ -46,8 +46,6 @@ type Service struct {
 	events  *rpc.Stream[uint64]
 	ack     *rpc.Method[ackRequest, ackReply]
 	look    *rpc.Method[struct{}, shardState]
-	askOpen *rpc.NodeMethod[openQuestion, []string]
-	leave   *rpc.NodeMethod[bequest, struct{}]
 
 	starting syncx.LongMutex
 	closed   bool
@@ -55,15 +53,13 @@ type Service struct {
 	// recent has each hub of this node whose events may still be on their way to a client.
 	recent sync.Map
 
-	heir        heir
-	requests    *openRequests
 	stopWebhook func() // nil without one
 }
 
 // New returns a service. Pass its Register to the engine's configuration.
 func New(cfg Config) *Service {
 	cfg.AckTimeout, cfg.Logger = cmp.Or(cfg.AckTimeout, defaultAckTimeout), cmp.Or(cfg.Logger, slog.Default())
-	return &Service{cfg: cfg, requests: newOpenRequests()}
+	return &Service{cfg: cfg}
 }
 
 // Register ties the service to a node that has not started yet.
@@ -73,8 +69,6 @@ func (s *Service) Register(node *engine.Node, lookups handles.Config) {
 	s.events = rpc.RegisterStream(node.Cluster().Calls(), "tap.events", rpc.Leader, s.serveEvents)
 	s.ack = rpc.Register(node.Cluster().Calls(), "tap.ack", rpc.Leader, s.serveAcks)
 	s.look = query.OnReplica(node.Views(), "tap.look", readShardState)
-	s.askOpen = rpc.RegisterNode(node.Cluster().Calls(), "tap.open", s.requests.serve)
-	s.leave = rpc.RegisterNode(node.Cluster().Calls(), "tap.bequeath", s.heir.take)
 	node.Erasures().Await(s.holdsErased)
 }
 
@@ -99,6 +93,5 @@ func (s *Service) Close() {
 		h.stop(errors.New("the node is stopping"))
 		h.done.Wait()
 	}
-	s.heir.forget()
 	s.handles.Close()
 }

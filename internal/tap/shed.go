@@ -33,11 +33,12 @@ func (q *queue) offerAgainLocked(r *run) {
 	q.leaveLocked(r)
 }
 
-// makeRoomLocked sheds what fills a window because of events that have timed out.
+// makeRoomLocked sheds what fills a window because of holds, or of events that have timed out.
 func (q *queue) makeRoomLocked(w *window) {
 	if !q.fullLocked(w) {
 		return
 	}
+	q.shedStoppedLocked(w)
 	first := map[string]*run{} // the late run of each repo that stays
 	for _, r := range w.runs {
 		if r.late && r.state != done && first[r.did] == nil {
@@ -64,7 +65,7 @@ func (q *queue) makeRoomLocked(w *window) {
 	}
 	for did := range first {
 		l := q.repoQueues[did]
-		l.waiting = slices.DeleteFunc(l.waiting, isDone)
+		l.waiting, l.aside = slices.DeleteFunc(l.waiting, isDone), slices.DeleteFunc(l.aside, isDone)
 	}
 	if q.fullLocked(w) {
 		q.deferLocked(w, first)
@@ -89,7 +90,9 @@ func (q *queue) dropLocked(r *run) {
 	if l := q.repoQueues[r.did]; l != nil {
 		l.shedFrom = l.shedFrom.earlier(r.point())
 	}
-	q.unacked -= r.left
+	if q.unacked -= r.left; r.client != nil {
+		q.holdLocked(r, r.events...)
+	}
 	q.setLocked(r, done)
 }
 

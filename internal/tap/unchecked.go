@@ -174,6 +174,7 @@ func (q *queue) loosenLocked(c *uncheckedHandle) {
 		meanwhile, later = later, meanwhile
 	}
 	if *meanwhile != nil && !c.unchanged {
+		(*meanwhile).order-- // The other may follow.
 		q.enterLocked(*meanwhile)
 		*meanwhile = nil
 	}

@@ -138,3 +138,31 @@ func TestARunOfErasuresDoesNotProlongAHandlesHoldOnTheLog(t *testing.T) {
 	}
 	require.Equal(t, r.ends, saved)
 }
+
+func TestTheNextHubKnowsThatAHandleWhichWasAnnouncedTwiceIsNew(t *testing.T) {
+	r := newRig(t, 1)
+	change := app.Change{Kind: app.Identity, DID: alice, Since: 2, Rev: 2, Active: true, Handle: "a.example.com", Ops: slices.Values([]atp.Op{})}
+	r.append(0, change)
+	r.append(0, app.Change{Kind: app.Identity, DID: "did:web:other.test"})
+	r.shard.Update(func(u changelog.Update, _ *changelog.Consumers) {
+		draft, err := changelog.NewDraft(&change, nil)
+		require.NoError(t, err)
+		draft.SameHandle()
+		draft.Append(u, new(actor.InLog))
+	})
+	r.append(0, app.Change{Kind: app.Identity, DID: "did:web:other.test"})
+	require.Len(t, r.drain(), 2)
+
+	saved, _ := r.queue.sweep(time.Time{})
+	handled := r.queue.handled(0)
+	r.restart(saved)
+	r.handled[0] = handled
+	require.False(t, slices.ContainsFunc(r.drain(), func(e wireEvent) bool { return e.Identity.DID == alice }))
+	r.now = r.now.Add(checkPatience)
+	r.queue.sweep(time.Time{})
+	told := r.drain()
+	require.Len(t, told, 1)
+	require.Equal(t, "handle.invalid", told[0].Identity.Handle)
+	saved, _ = r.queue.sweep(time.Time{})
+	require.Equal(t, r.ends, saved)
+}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -68,11 +67,18 @@ func (s *Service) StartWebhook() {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running, posters sync.WaitGroup
-	s.stopWebhook = func() { cancel(); running.Wait(); s.endRequests(&posters) }
+	requests := newOpenRequests()
+	s.stopWebhook = func() {
+		cancel()
+		running.Wait()
+		defer requests.cancel()
+		defer time.AfterFunc(drainPatience, requests.cancel).Stop()
+		posters.Wait()
+	}
 	running.Go(func() {
 		refusals, t := rate.Sometimes{Interval: time.Minute}, new(term)
 		for wait := auditEvery; syncx.Sleep(ctx, wait); {
-			err := s.postWhileHome(ctx, t, &posters)
+			err := s.postWhileHome(ctx, t, requests, &posters)
 			if wait = auditEvery; rereads(err) {
 				wait = reattachWait
 			} else if why := s.refusal(ctx, err); why != nil {
@@ -83,7 +89,7 @@ func (s *Service) StartWebhook() {
 }
 
 // postWhileHome runs the hub, if that falls to this node, and posts its events until it stops. Its last requests may still be open then.
-func (s *Service) postWhileHome(ctx context.Context, t *term, posters *sync.WaitGroup) error {
+func (s *Service) postWhileHome(ctx context.Context, t *term, requests *openRequests, posters *sync.WaitGroup) error {
 	home := 0
 	if _, err := s.lookWithin(ctx, home, lookPatience); err != nil {
 		home = firstOf(s.look.CallWithin(ctx, struct{}{}, lookPatience), home)
@@ -93,7 +99,7 @@ func (s *Service) postWhileHome(ctx context.Context, t *term, posters *sync.Wait
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { h.stop(ctx.Err()) })()
-	p := newPoster(s.cfg, h.queue, s.requests)
+	p := newPoster(s.cfg, h.queue, requests)
 	posters.Go(func() { p.run(h.ctx) })
 	s.renew(h, p, t)
 	return context.Cause(h.ctx)
@@ -105,10 +111,22 @@ func (s *Service) lookWithin(ctx context.Context, shard int, patience time.Durat
 	return s.look.Call(ctx, shard, struct{}{})
 }
 
+// openRequests is shared by a node's posters. An app finishes a request although its caller has hung up, so it keeps its room after its hub has stopped.
+type openRequests struct {
+	ctx    context.Context // ends as the node stops
+	cancel context.CancelFunc
+	room   chan struct{}
+}
+
+func newOpenRequests() *openRequests {
+	o := &openRequests{room: make(chan struct{}, postsAtOnce)}
+	o.ctx, o.cancel = context.WithCancel(context.Background())
+	return o
+}
+
 // poster is the only client of one queue.
 type poster struct {
 	cfg      Config
-	id       uint64 // is never stoppedNode
 	requests *openRequests
 	outbox   *outbox
 	client   http.Client
@@ -119,7 +137,7 @@ type poster struct {
 }
 
 func newPoster(cfg Config, q *queue, requests *openRequests) *poster {
-	p := &poster{cfg: cfg, id: rand.Uint64() | 1, requests: requests, outbox: newOutbox(q), warnings: rate.Sometimes{Interval: slowestRetry}, client: http.Client{
+	p := &poster{cfg: cfg, requests: requests, outbox: newOutbox(q), warnings: rate.Sometimes{Interval: slowestRetry}, client: http.Client{
 		// Most redirects turn a POST into a GET, whose 200 would ack an event that nobody has seen.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
@@ -130,7 +148,6 @@ func newPoster(cfg Config, q *queue, requests *openRequests) *poster {
 		},
 	}}
 	p.renewed.Store(new(time.Time))
-	requests.queue.Store(q)
 	return p
 }
 
@@ -176,45 +193,17 @@ func (p *poster) request(ctx context.Context, d *delivery) (took time.Duration, 
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
-	defer p.requests.note(openRequest{p.id, d.lane.did})()
 	if !p.awaitLease(ctx) {
 		return 0, ctx.Err()
 	}
 	began := time.Now()
-	posting, hangUp := context.WithTimeout(p.requests.ctx, doubtFor)
-	answer, event := make(chan error, 1), d.event
-	go func() {
-		defer hangUp()
-		answer <- p.post(posting, event)
-	}()
-	select {
-	case err := <-answer:
-		return time.Since(began), err
-	case <-time.After(postTimeout):
-		p.outbox.doubt(d)
-		go func() {
-			defer hangUp()
-			p.awaitOverdue(d.id, answer)
-		}()
-		return postTimeout, fmt.Errorf("it has not answered in %v", postTimeout)
-	}
+	posting, hangUp := context.WithTimeoutCause(p.requests.ctx, postTimeout, errNoAnswer)
+	defer hangUp()
+	err := p.post(posting, d.event)
+	return time.Since(began), err
 }
 
-// awaitOverdue learns when the app is done with a request that has timed out, if there is room to keep it open.
-func (p *poster) awaitOverdue(id uint64, answer <-chan error) {
-	select {
-	case p.requests.overdue <- struct{}{}:
-		defer func() { <-p.requests.overdue }()
-	default:
-		return
-	}
-	<-answer //nolint:errcheck // Only its arrival matters.
-	// A new hub may have yet to inherit the doubt.
-	ctx, cancel := context.WithTimeout(p.requests.ctx, drainPatience)
-	defer cancel()
-	for !p.requests.queue.Load().answeredLate(id) && syncx.Sleep(ctx, reattachWait) {
-	}
-}
+var errNoAnswer = fmt.Errorf("it has not answered in %v", postTimeout)
 
 func (p *poster) post(ctx context.Context, event []byte) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, p.cfg.Webhook.URL, bytes.NewReader(event))

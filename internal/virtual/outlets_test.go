@@ -102,7 +102,7 @@ func TestTapUpgradeChild(t *testing.T) {
 				require.NoError(t, r.nodes.nodes[i].Start())
 				r.awaitAnswer(ctx, i, "/restartz", nil)
 			}
-			time.Sleep(30 * time.Second)
+			time.Sleep(tapHold + 30*time.Second)
 			require.NoError(t, judge.Converged())
 		}
 		roll(true)
@@ -182,44 +182,5 @@ func TestSameHandleChild(t *testing.T) {
 			require.EqualValues(t, want, told.Load())
 			r.inject(sim.Fault{Kind: "announce-handle"}, r.world.Repo(0))
 		}
-	})
-}
-
-func TestAnOpenRequestHoldsItsRepoThroughARollingRestart(t *testing.T) {
-	playSeeds(t, "TestWebhookRollChild", 1)
-}
-
-func TestWebhookRollChild(t *testing.T) {
-	inBubble(t, func(ctx context.Context, t *testing.T) {
-		p := Plan{Scenario: scenario.Scenario{Seed: *from, Cluster: scenario.Cluster{App: "atmirror", Nodes: 3, Shards: 1}}}
-		p.Machines.CacheBytes, p.Machines.Delay = 1<<20, milli
-		r := startTrio(ctx, t, p, sim.Config{Seed: *from, Repos: sim.ReposConfig{Count: 1, MaxRecords: 5, Active: 1, ActiveRecords: 5}},
-			func(r *trio) { r.nodes.webhook = "http://127.251.0.1:80/" })
-		var slowNext, working atomic.Bool
-		sender := make(chan int, 1)
-		app := http.Server{ReadHeaderTimeout: time.Hour, Handler: http.HandlerFunc(func(_ http.ResponseWriter, req *http.Request) {
-			if assert.False(t, working.Load(), "a request has overtaken another"); slowNext.Swap(false) {
-				working.Store(true)
-				sender <- int(req.URL.Path[1] - '0')
-				time.Sleep(29 * time.Second)
-				working.Store(false)
-			}
-		})}
-		listener, err := r.nodes.net.Process(clientMachine).Listen("127.251.0.1:80")
-		require.NoError(t, err)
-		go func() { _ = app.Serve(listener) }()
-		defer app.Close()
-		time.Sleep(30 * time.Second)
-
-		slowNext.Store(true)
-		r.inject(sim.Fault{Kind: "commits", Count: 2}, r.world.Repo(0))
-		for first, i := <-sender, 0; i < 3; i++ {
-			n := r.nodes.nodes[(first+i)%3]
-			r.awaitAnswer(ctx, n.index, "/restartz", nil)
-			require.NoError(t, n.Stop())
-			require.NoError(t, n.Start())
-			r.awaitAnswer(ctx, n.index, "/restartz", nil)
-		}
-		time.Sleep(30 * time.Second)
 	})
 }

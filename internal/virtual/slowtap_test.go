@@ -3,10 +3,9 @@ package virtual
 import (
 	"context"
 	"encoding/json"
-	"net"
-	"strings"
+	"io"
+	"net/http"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,76 +14,88 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/sim"
+	"github.com/larkfeed/atmirror/sim/channel"
 	"github.com/larkfeed/atmirror/sim/scenario"
 )
 
-func TestASlowTapClientIsMadeUpForAfterTheHubsNodeIsKilled(t *testing.T) {
-	playSeeds(t, "TestSlowTapChild", 3)
+// tapHold is how long a record's next event may wait behind one that has gone out twice.
+const tapHold = time.Minute
+
+func TestASlowTapClientEndsExactThoughNodesFail(t *testing.T) {
+	playSeeds(t, "TestSlowTapChild", 4)
 }
 
-// TestSlowTapChild kills the two nodes that the slow client is not on. The seed says which, so that some seeds kill the hub's.
+// TestSlowTapChild has an app take almost its whole timeout over one create of each repo, whose records then change.
+// Meanwhile every node is killed or stopped in turn. The seed says whether there are one or three, and whether the app has a webhook.
 func TestSlowTapChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
-		p := Plan{Scenario: scenario.Scenario{Seed: 1, Cluster: scenario.Cluster{App: "atmirror", Nodes: 3, Shards: 2}}}
+		nodes, webhook := 1+2*int(*from%2), *from%4 >= 2
+		p := Plan{Scenario: scenario.Scenario{Seed: 1, Cluster: scenario.Cluster{App: "atmirror", Nodes: nodes, Shards: 2}}}
 		p.Machines.CacheBytes, p.Machines.Delay = 1<<20, milli
-		r := startTrio(ctx, t, p, sim.Config{Seed: *from, Repos: sim.ReposConfig{Count: 1, MaxRecords: 5, Active: 1, ActiveRecords: 5}})
-		r.awaitTruth(ctx, convergence, r.repos(), "the start")
-		time.Sleep(30 * time.Second)
-		var writing sync.Mutex
-		ack := func(conn *websocket.Conn, event []byte) {
-			var e struct{ ID uint64 }
-			assert.NoError(t, json.Unmarshal(event, &e))
-			writing.Lock()
-			defer writing.Unlock()
-			_ = conn.WriteJSON(map[string]any{"type": "ack", "id": e.ID})
-		}
-
-		process, stays := r.nodes.net.Process(clientMachine), int(*from%3)
-		defer process.End()
-		dialer := websocket.Dialer{NetDialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return process.Dial(ctx, new(net.Dialer), address)
-		}}
-		slow, resp, err := dialer.DialContext(ctx, strings.Replace(r.nodes.URLs()[stays], "http", "ws", 1)+"/channel", nil)
-		require.NoError(t, err)
-		resp.Body.Close()
-		time.AfterFunc(10*time.Second, func() { r.inject(sim.Fault{Kind: "commits", Count: 3}, r.world.Repo(0)) })
-		_, first, err := slow.ReadMessage()
-		for ; err == nil && !strings.Contains(string(first), `"live":true`); _, first, err = slow.ReadMessage() {
-			ack(slow, first)
-		}
-		require.NoError(t, err)
-
-		var got atomic.Int32
-		r.listen(ctx, "/channel", func(conn *websocket.Conn, event []byte) {
-			got.Add(1)
-			ack(conn, event)
+		r := startTrio(ctx, t, p, sim.Config{Seed: *from, Repos: sim.ReposConfig{Count: 12, MaxRecords: 2, Active: 12, ActiveRecords: 2}}, func(r *trio) {
+			if webhook {
+				r.nodes.webhook = "http://127.251.0.1:80/"
+			}
 		})
-		go func() {
-			for _, event, err := slow.ReadMessage(); err == nil; _, event, err = slow.ReadMessage() {
-				if string(event) != string(first) {
-					ack(slow, event)
-					got.Add(1)
+		var (
+			judge   = channel.NewJudge(r.world)
+			slowed  sync.Map // by DID
+			writing sync.Mutex
+		)
+		handle := func(event []byte, done func(id uint64)) {
+			var e struct {
+				ID     uint64
+				Record struct {
+					DID  string
+					Live bool
 				}
 			}
-		}()
-		for range 100 {
-			if got.Load() == 0 {
-				time.Sleep(5 * time.Second)
+			assert.NoError(t, json.Unmarshal(event, &e))
+			apply := func() { judge.Take(event, time.Now()); done(e.ID) }
+			if _, again := slowed.LoadOrStore(e.Record, nil); e.Record.Live && !again {
+				time.AfterFunc(tapHold-5*time.Second, apply)
+			} else {
+				apply()
 			}
 		}
-		time.Sleep(5 * time.Second)
-		require.Greater(t, got.Load(), int32(1))
-
-		for _, i := range []int{(stays + 1) % 3, (stays + 2) % 3} {
-			require.NoError(t, r.nodes.nodes[i].Kill())
-			time.Sleep(10 * time.Second)
-			require.NoError(t, r.nodes.nodes[i].Start())
-			r.awaitAnswer(ctx, i, "/restartz", nil)
-			time.Sleep(30 * time.Second)
+		if webhook {
+			app := http.Server{ReadHeaderTimeout: time.Hour, Handler: http.HandlerFunc(func(_ http.ResponseWriter, req *http.Request) {
+				answered := make(chan uint64, 1)
+				if event, err := io.ReadAll(req.Body); err == nil {
+					handle(event, func(id uint64) { answered <- id })
+					<-answered
+				}
+			})}
+			listener, err := r.nodes.net.Process(clientMachine).Listen("127.251.0.1:80")
+			require.NoError(t, err)
+			go func() { _ = app.Serve(listener) }()
+			defer app.Close()
 		}
-		before := got.Load()
-		ack(slow, first)
-		time.Sleep(5 * time.Second)
-		require.Greater(t, got.Load(), before)
+		for i := 0; i < 2 && !webhook; i++ {
+			r.listen(ctx, "/channel", func(conn *websocket.Conn, event []byte) {
+				handle(event, func(id uint64) {
+					writing.Lock()
+					defer writing.Unlock()
+					_ = conn.WriteJSON(map[string]any{"type": "ack", "id": id})
+				})
+			})
+		}
+		r.awaitTruth(ctx, convergence, r.repos(), "the start")
+		time.Sleep(30 * time.Second)
+		for _, repo := range r.repos() {
+			r.inject(sim.Fault{Kind: "commits", Count: 1}, repo)
+		}
+		time.Sleep(time.Second)
+		for _, repo := range r.repos() {
+			r.inject(sim.Fault{Kind: "rewrite", Count: 30}, repo)
+		}
+		for i, n := range r.nodes.nodes {
+			time.Sleep(5 * time.Second)
+			require.NoError(t, []func() error{n.Stop, n.Kill}[(i+int(*from/2))%2]())
+			require.NoError(t, n.Start())
+			r.awaitAnswer(ctx, i, "/restartz", nil)
+		}
+		time.Sleep(tapHold + 30*time.Second)
+		require.NoError(t, judge.Converged())
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,45 +34,6 @@ func (s *Service) postTo(t *testing.T, answer func(wireEvent) int) {
 	t.Cleanup(app.Close)
 	s.cfg.Webhook.URL = app.URL
 	s.StartWebhook()
-}
-
-func TestANewHubPostsNothingOfARepoWhileAnOlderRequestForItIsOpen(t *testing.T) {
-	s := startTwoShards(t)
-	var mu sync.Mutex
-	var slow string
-	requests, release := map[string]int{}, make(chan struct{})
-	finish := sync.OnceFunc(func() { close(release) })
-	defer finish()
-	s.postTo(t, func(e wireEvent) int {
-		if e.Identity == nil {
-			return http.StatusOK
-		}
-		mu.Lock()
-		first := slow == ""
-		if requests[e.Identity.DID]++; first {
-			slow = e.Identity.DID
-		}
-		if mu.Unlock(); first {
-			<-release
-		}
-		return http.StatusServiceUnavailable
-	})
-	await := func(done func() bool) {
-		require.Eventually(t, func() bool { mu.Lock(); defer mu.Unlock(); return done() }, testenv.Patience, 10*time.Millisecond)
-	}
-	await(func() bool { return len(requests) == 20 })
-	s.hub.Load().stop(errErased)
-	await(func() bool {
-		for did, n := range requests {
-			if did != slow && n < 3 {
-				return false
-			}
-		}
-		assert.Equal(t, 1, requests[slow])
-		return true
-	})
-	finish()
-	await(func() bool { return requests[slow] > 1 })
 }
 
 func TestAHubStopsOnceItsSavedAckHasLapsed(t *testing.T) {
