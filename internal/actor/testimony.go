@@ -99,9 +99,6 @@ type Testimony struct {
 	RefusedRev atp.Rev // what the host claimed before the last of them
 }
 
-// FitVersion5 drops what a row of that version cannot have.
-func (s *State) FitVersion5() { s.Hosted, s.TakenDownAt, s.ActivatedOn = false, 0, 0 }
-
 // None of these can be a status, which is valid text.
 const (
 	heardActive   = "\xffa"

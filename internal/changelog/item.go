@@ -75,7 +75,7 @@ type Part struct {
 	Handle, Host string
 	// HasOps is false when the consumer asked for heads only.
 	HasOps bool
-	// SameHandle, from version.Sixth, marks a change of identity that is known to leave the handle as it was.
+	// SameHandle marks a change of identity that is known to leave the handle as it was.
 	SameHandle bool
 
 	ops []byte

@@ -3,7 +3,6 @@ package changelog
 import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A consumer that an operator has resumed may have been sent anything in the time that a restore took back. So once it has
@@ -59,7 +58,7 @@ func (r *reader) giveAgain(p *past, load uint32, at uint64, had bool) error {
 // That is for Tap, which cannot have its repos replaced.
 func (c *consumer) holdAll(h *store.Header) {
 	log := &h.Changes
-	c.EveryLoad = h.Format >= version.Sixth // Every node must give the same slots.
+	c.EveryLoad = true
 	if from := max(log.LostAt, log.Start); c.Began > from {
 		c.Began, c.HiddenBy, c.ack.Position.Log = from, from, from
 	}

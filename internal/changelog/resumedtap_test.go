@@ -9,17 +9,15 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
-func (m *mirror) raiseTo(v int) {
-	m.Update(func(u changelog.Update, _ *changelog.Consumers) { u.Header.Format = v })
+func (m *mirror) resumeAsVersion5() {
+	m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.ClearEveryLoad(u, "keeper") })
 }
 
 // resumedTap has an account without a copy, which has had some load numbers.
-func resumedTap(t *testing.T, at, loads int) (*mirror, string) {
+func resumedTap(t *testing.T, everyLoad bool, loads int) (*mirror, string) {
 	m, did := mirrorOfOne(t)
-	m.raiseTo(at)
 	for range loads {
 		m.setUnloaded(did, "")
 		m.Change(app.Snapshot, did, numbered(0, 2, 1))
@@ -33,6 +31,9 @@ func resumedTap(t *testing.T, at, loads int) (*mirror, string) {
 	m.restore(m.backup())
 	m.say(did, actor.Takendown)
 	m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "keeper") })
+	if !everyLoad {
+		m.resumeAsVersion5()
+	}
 	return m, did
 }
 
@@ -49,16 +50,15 @@ func (k *keeper) readSlots() (slots []uint64) {
 }
 
 func TestAnAccountsReturnMovesNoIDOfAResumedTap(t *testing.T) {
-	for _, at := range []int{version.PacksInColumns, version.Sixth} {
-		m, did := resumedTap(t, at, 0)
+	for _, everyLoad := range []bool{false, true} {
+		m, did := resumedTap(t, everyLoad, 0)
 		first := newTap(t, m.Shard)
 		used := first.readSlots()
 		require.Contains(t, first.log, "status "+did)
-		m.raiseTo(version.Sixth)
 		m.setUnloaded(did, "")
 		m.Change(app.Snapshot, did, numbered(0, 2, 1))
 		again := newTap(t, m.Shard)
-		if at < version.Sixth {
+		if !everyLoad {
 			require.Greater(t, again.req.From.Slot+again.req.Consumer.SlotShift, first.req.From.Slot+first.req.Consumer.SlotShift)
 			require.Greater(t, slices.Min(again.readSlots()), slices.Max(used), "all ids are new")
 			require.Subset(t, again.log, first.log)
@@ -72,20 +72,17 @@ func TestAnAccountsReturnMovesNoIDOfAResumedTap(t *testing.T) {
 	}
 }
 
-// Programs of version 5 give an account one turn, and a replica of either may make the next page.
+// Version 5 gave an account one turn, and its ids must not move.
 func TestATapThatWasResumedBeforeTheRaiseKeepsTheTurnsOfVersion5(t *testing.T) {
-	m, did := resumedTap(t, version.PacksInColumns, 2)
-	for _, now := range []int{version.PacksInColumns, version.Sixth} {
-		m.raiseTo(now)
-		k, turns := newTap(t, m.Shard), 0
-		k.readToEnd()
-		for _, line := range k.log[1:] { // after the takedown
-			if line == "status "+did {
-				turns++
-			}
+	m, did := resumedTap(t, false, 2)
+	k, turns := newTap(t, m.Shard), 0
+	k.readToEnd()
+	for _, line := range k.log[1:] { // after the takedown
+		if line == "status "+did {
+			turns++
 		}
-		require.Equal(t, 1, turns, k.log)
 	}
+	require.Equal(t, 1, turns, k.log)
 }
 
 func TestASecondReadingGivesTapNoOtherHandleInTheSameSlot(t *testing.T) {

@@ -33,3 +33,13 @@ func (r *Returns) Unrecorded(v store.View, log store.ChangeLog) (rows []store.Lo
 		}
 	}
 }
+
+// RenewSlots goes with such rows. They can add items to what Tap has been sent and has not acked, so all of that gets new ids.
+func (cs *Consumers) RenewSlots(u Update) {
+	for _, c := range cs.byName {
+		if c.givesOutSlots() {
+			cs.shift(u, c, unackedSlots)
+			u.PutConsumer(c.Consumer)
+		}
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // tailBytes is the size at which a tail takes no further row.
@@ -32,9 +31,7 @@ type Row struct {
 func ReadTail(v store.View, after uint64) (Tail, error) {
 	h, err := v.Header()
 	t := Tail{After: after, Log: h.Changes, Erasures: h.Erasures}
-	if h.Format >= version.Sixth {
-		t.Log.Hidden = max(t.Log.Hidden, 1) // For [ShowsHidingsAfter].
-	}
+	t.Log.Hidden = max(t.Log.Hidden, 1) // For [ShowsHidingsAfter].
 	if after == 0 || after < max(t.Log.Start, t.Log.SetAside) {
 		t.After = t.Log.Head
 	}
@@ -54,7 +51,7 @@ func ReadTail(v store.View, after uint64) (Tail, error) {
 }
 
 // ShowsHidingsAfter reports whether a tail's entries after a position are enough to tell whose are hidden.
-// A purge is logged only at its end, and before version.Sixth a log does not say when one began.
+// A purge is logged only at its end, so the log notes when one began.
 func ShowsHidingsAfter(tail *store.ChangeLog, position uint64) bool {
 	return position >= cmp.Or(tail.Hidden, tail.Head)
 }

@@ -5,12 +5,11 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A consumer has nothing of a repo that is not loaded, but a reader without one may know it from elsewhere. So its
 // changes of status and identity get entries for those readers alone. These are not linked, so that no erasure
-// would find them, and therefore have no handle. From [version.Sixth] its deletes get such entries too, which are linked.
+// would find them, and therefore have no handle. Its deletes get such entries too, which are linked.
 
 // TellDeletes logs the deletes of a commit that the repo's first load covers. The state must be stored with it.
 func TellDeletes(u Update, did string, s *actor.State, rev atp.Rev, deletes []atp.Op) {
@@ -65,7 +64,7 @@ func NoteUnloaded(u Update, did string, was, s *actor.State) {
 		if s.InLog.Forgotten = s.InLog.Forgotten || was.Gone() || s.Gone(); !s.InLog.Forgotten || !s.Active() {
 			note(app.Status)
 		}
-		if s.InLog.Last != 0 && (s.Gone() || s.Removed()) && u.Header.Format >= version.Sixth {
+		if s.InLog.Last != 0 && (s.Gone() || s.Removed()) {
 			TellDeletes(u, did, s, 0, nil) // It stands for a purge.
 			u.PutErasure(store.Erasure{Purge: s.InLog.Last, Next: s.InLog.Last})
 		}

@@ -10,13 +10,11 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 func TestDeletesFromBeforeALoadReachNoConsumerAndGoWithTheAccount(t *testing.T) {
 	for _, loads := range []bool{false, true} {
 		m, did := mirrorOfOne(t)
-		m.raiseTo(version.Sixth)
 		tell := func() {
 			m.Edit(did, func(u changelog.Update, s *actor.State) {
 				changelog.TellDeletes(u, did, s, 1, []atp.Op{{Path: "a.b.c/secret"}})

@@ -8,7 +8,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // PositionAt returns the position that an entry written at t has, at the least.
@@ -147,9 +146,7 @@ func NoteHiding(u Update, s *actor.State) {
 	case s.Active() || s.InLog.Hidden != 0:
 	case s.Loaded():
 		s.InLog.Hidden, s.InLog.Reason = Tick(log, u.Now), s.Status
-		if u.Header.Format >= version.Sixth {
-			log.Hidden = log.Head
-		}
+		log.Hidden = log.Head
 	case s.InLog.Load == 0:
 		s.InLog.Hidden, s.InLog.Reason = Tick(log, u.Now), s.Status
 		log.Named = log.Head

@@ -9,7 +9,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/handles"
 	"github.com/larkfeed/atmirror/internal/shard"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -40,9 +39,6 @@ func (n *Node) ShareHandles(c *handles.Checker) {
 	})
 	var standIns sync.Map // by shard, unless its leader answered last
 	c.Ask = func(ctx context.Context, q handles.Question) (string, error) {
-		if n.cluster.ActiveVersion() < version.Sixth {
-			return c.Answer(ctx, q, nil)
-		}
 		s, patience := n.ShardOf(q.Handle), ownerPatience
 		last, found := standIns.Load(s)
 		if found && !n.cluster.Led(s) && time.Now().Before(last.(standIn).until) {

@@ -14,7 +14,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Nothing is signed of an app's rows, so a replica compares its own with a peer's. They are never read at
@@ -68,7 +67,7 @@ func (pass *scrubPass) compareRows(s int) (worked bool, err error) {
 		p = store.Comparison{} // Saving it again is the cure.
 	}
 	now := actor.At(time.Now())
-	if p.From == nil && !due(p.Began, now, rootsEvery(pass.every, p.Took)) || sv.cfg.Cluster.ActiveVersion() < version.Sixth {
+	if p.From == nil && !due(p.Began, now, rootsEvery(pass.every, p.Took)) {
 		return false, nil
 	}
 	peers := sv.livePeers(s)

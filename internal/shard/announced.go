@@ -5,7 +5,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/verify"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // announced takes an #identity event. Each relay brings its own copy.
@@ -18,7 +17,7 @@ func (r *repo) announced(w actor.World, ev *verify.Event) {
 
 // markSameHandle is for a change that is about to be stored.
 func (r *repo) markSameHandle(kind app.Kind, p *change.Prepared) {
-	if kind == app.Identity && p.Logged != nil && r.Handle == r.saved.Handle && !r.saved.TellIdentity && r.l.log.Version() >= version.Sixth {
+	if kind == app.Identity && p.Logged != nil && r.Handle == r.saved.Handle && !r.saved.TellIdentity {
 		p.Logged.SameHandle()
 	}
 }

@@ -11,21 +11,21 @@ const narrowRate = 20_000
 // narrow goes through the shard once after it has come to hold only chosen repos. It gives each of those
 // its polls, and drops the others' requests without waiting for their turn at a host, which may never come.
 func (l *Leader) narrow() error {
-	return l.visitOnce(func(h *store.Header) *bool { return &h.Narrowed }, narrowRate, (*actor.Repo).NeedsNarrowing, (*actor.Repo).Narrow)
-}
-
-// visitOnce runs step for the repos that are due, unless a mark in the header says that a leader has done so.
-func (l *Leader) visitOnce(mark func(*store.Header) *bool, perSecond int, due func(*actor.Repo, actor.World) bool, step func(*actor.Repo, actor.World)) error {
 	var done bool
-	if l.log.Locked(func(h *store.Header) { done = *mark(h) }); done {
+	if l.log.Locked(func(h *store.Header) { done = h.Narrowed }); done {
 		return nil
 	}
-	done, err := l.visitSlowly("", perSecond, func(r *actor.Repo) bool { return due(r, l.world()) }, func(did string) (bool, error) {
+	done, err := l.stepEach(narrowRate, (*actor.Repo).NeedsNarrowing, (*actor.Repo).Narrow)
+	if done {
+		l.log.Note(func(h *store.Header) { h.Narrowed = true })
+	}
+	return err
+}
+
+// stepEach runs step for the repos that are due, and reports whether it came to the end.
+func (l *Leader) stepEach(perSecond int, due func(*actor.Repo, actor.World) bool, step func(*actor.Repo, actor.World)) (done bool, _ error) {
+	return l.visitSlowly("", perSecond, func(r *actor.Repo) bool { return due(r, l.world()) }, func(did string) (bool, error) {
 		_, err := l.call(did, func(r *repo) { step(&r.Repo, l.world()) })
 		return true, err
 	})
-	if done {
-		l.log.Note(func(h *store.Header) { *mark(h) = true })
-	}
-	return err
 }

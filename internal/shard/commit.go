@@ -74,8 +74,8 @@ func (r *repo) apply(c app.Change, ops []atp.Op, wants func(app uint32) bool, up
 	defer release()
 	for {
 		p := r.l.changes.Prepare(r.l.ctx, &r.State, actor.Repair, false)
-		err := p.CheckOps(ops)
-		if err == nil && (c.Kind != app.Status || !r.InLog.HasStatus) {
+		var err error
+		if c.Kind != app.Status || !r.InLog.HasStatus {
 			err = p.LogChange(c, withOld)
 		}
 		if err == nil {

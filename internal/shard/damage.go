@@ -2,12 +2,9 @@ package shard
 
 import (
 	"context"
-	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // reportDamage has the node find out whose copy is wrong, if err speaks of damage.
@@ -45,19 +42,4 @@ func (l *Leader) reprieveDamaged() error {
 			l.jobs.Reprieve(l.ctx, after)
 		}
 	}
-}
-
-// tendDamaged does so once more after the raise to the version that can store every record.
-func (l *Leader) tendDamaged() error {
-	if l.log.Version() < version.Sixth {
-		if err := l.reprieveDamaged(); err != nil {
-			return err
-		}
-	}
-	for l.log.Version() < version.Sixth {
-		if !syncx.Sleep(l.ctx, 10*time.Second) {
-			return nil
-		}
-	}
-	return l.reprieveDamaged()
 }

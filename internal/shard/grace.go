@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // countGrace keeps the grace of acked purges in the header, so that it also ends if no lead lasts that long.
 func (l *Leader) countGrace(acked uint64, now time.Time) error {
 	passed := now.Sub(cmp.Or(l.acked.countedAt, now))
 	l.acked.countedAt = now
-	if due, err := l.view.Erasures(acked, 1); len(due) == 0 || err != nil || l.log.Version() < version.Sixth {
+	if due, err := l.view.Erasures(acked, 1); len(due) == 0 || err != nil {
 		return err
 	}
 	l.log.Note(func(h *store.Header) {

@@ -20,7 +20,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Leader runs one shard for as long as one Lead lasts.
@@ -88,15 +87,14 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 		header.Collections = env.Collections
 	}
 	l.scope = env.scopeFor(header.Scope)
-	header.Format, header.Scope = max(header.Format, version.Oldest), l.scope
-	header.Narrowed, header.TheftsSought = header.Narrowed && l.Chosen(), header.TheftsSought || isNew
+	raise(&header)
+	header.Scope, header.Narrowed = l.scope, header.Narrowed && l.Chosen()
 	filters, err := l.view.Filters(&header)
 	if err != nil {
 		return nil, err
 	}
 	l.clock = startClock(env.Wall.Now(), header)
 	header.Clock = l.clock.now()
-	header.TroubledIndexed = header.TroubledIndexed || header.Repos.Troubled() == 0
 	if header.Cursors == nil {
 		header.Cursors = map[string]atp.Seq{}
 	}
@@ -163,10 +161,7 @@ func (l *Leader) start() error {
 	if err := l.apps.Adopt(); err != nil {
 		return err
 	}
-	if err := l.completePurges(); err != nil {
-		return err
-	}
-	if err := l.numberUnloaded(); err != nil {
+	if err := l.migrate(); err != nil {
 		return err
 	}
 	if err := l.loadReviews(); err != nil {
@@ -177,9 +172,7 @@ func (l *Leader) start() error {
 	l.spawn(func() error { return l.apps.Build(port{l}) })
 	l.spawn(l.refilterRepos)
 	l.spawn(l.foldRepos)
-	l.spawn(l.countUnkept)
-	l.spawn(l.indexTroubled)
-	l.spawn(l.tendDamaged)
+	l.spawn(l.reprieveDamaged)
 	l.spawn(l.hideBanned)
 	l.spawn(l.endVoidTakedowns)
 	l.spawn(l.watchSeed)
@@ -203,7 +196,6 @@ func (l *Leader) start() error {
 	close(l.placed)
 	l.spawn(l.fireTimers)
 	l.spawn(l.recallBehind)
-	l.spawn(l.findOldThefts)
 	if l.Chosen() {
 		l.spawn(l.narrow)
 	} else {

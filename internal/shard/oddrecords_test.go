@@ -27,11 +27,10 @@ import (
 // lone is a shard with a stream, whose hosts never answer.
 type lone struct {
 	store.View
-	t       *testing.T
-	env     *Env
-	version int
-	repos   map[string]*verifytest.Repo
-	frames  [][]byte
+	t      *testing.T
+	env    *Env
+	repos  map[string]*verifytest.Repo
+	frames [][]byte
 }
 
 func inALoneShard(t *testing.T, test func(*testing.T, *lone)) {
@@ -41,10 +40,10 @@ func inALoneShard(t *testing.T, test func(*testing.T, *lone)) {
 		db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Logger: logger})
 		require.NoError(t, err)
 		defer db.Close()
-		s := &lone{View: store.View{Reader: db}, t: t, version: version.Newest, repos: map[string]*verifytest.Repo{}}
+		s := &lone{View: store.View{Reader: db}, t: t, repos: map[string]*verifytest.Repo{}}
 		s.env = &Env{
 			DB: db, Shards: 1, Logger: logger, Pacer: pace.New(), Hosts: mute{}, Resolver: directory{repos: s.repos},
-			ActiveVersion: func() int { return s.version }, Era: func(int) changelog.Era { return changelog.Era{} },
+			ActiveVersion: func() int { return version.Newest }, Era: func(int) changelog.Era { return changelog.Era{} },
 			Apps: []app.Config{{Name: "tally", App: tally{}}}, Limits: LogLimits{Age: time.Hour, Bytes: 1 << 30},
 			Sources: []Source{{Origin: "relay", Subscribe: func(_ int, after atp.Seq, _ firehose.Mark) Tail { return &replayed{s.frames, after} }}},
 		}
@@ -158,17 +157,11 @@ var (
 
 func TestRecordsOfCodecZeroAreKeptAsSigned(t *testing.T) {
 	inALoneShard(t, func(t *testing.T, s *lone) {
-		s.version = version.Sixth - 1
 		s.commit(oddDID, codecZero)
 		s.lead()
 		s.requireSound()
 
 		s.commit(oddDID, likeACID)
-		s.lead()
-		require.Contains(t, s.state(oddDID).Problem, "once the cluster's version is raised")
-
-		s.version = version.Sixth
-		time.Sleep(actor.RetryCap)
 		s.lead()
 		s.requireSound()
 	})

@@ -13,11 +13,8 @@ import (
 )
 
 // countUnkept gives each repo of a partial mirror from format 1 the count that it lacks.
-// It runs until it has been through the shard once.
 func (l *Leader) countUnkept() error {
-	var done bool
-	l.log.Locked(func(h *store.Header) { done = h.Counted })
-	if all, _ := l.changes.Filters(); done || len(all[0]) == 0 {
+	if all, _ := l.changes.Filters(); len(all[0]) == 0 {
 		return nil
 	}
 	for after, more := "", true; more; {
@@ -38,9 +35,7 @@ func (l *Leader) countUnkept() error {
 			return err
 		}
 	}
-	return l.log.Commit(l.ctx, func(e *entry.Entry) {
-		e.Header.Counted = true
-	})
+	return nil
 }
 
 // nextUncounted finds the first such repo after a DID, if any, and counts its copy at one moment.
@@ -75,11 +70,9 @@ func (l *Leader) nextUncounted(after string) (did string, state actor.State, unk
 const indexAtOnce = 4096
 
 // indexTroubled lists the repos that were behind, parked or failing already in
-// format 1, which had no index of them. It goes through the shard once.
+// format 1, which had no index of them.
 func (l *Leader) indexTroubled() error {
-	var done bool
-	l.log.Locked(func(h *store.Header) { done = h.TroubledIndexed })
-	for after := ""; !done; {
+	for after, done := "", false; !done; {
 		w, read := l.shard.NewWrites(), 0
 		err := l.view.States(after, func(did string, s *actor.State) bool {
 			w.IndexTroubled(did, s)
@@ -90,11 +83,7 @@ func (l *Leader) indexTroubled() error {
 			return err
 		}
 		done = read < indexAtOnce
-		err = l.log.Commit(l.ctx, func(e *entry.Entry) {
-			e.Take(w)
-			e.Header.TroubledIndexed = done
-		})
-		if err != nil {
+		if err := l.log.Commit(l.ctx, func(e *entry.Entry) { e.Take(w) }); err != nil {
 			return err
 		}
 	}
@@ -106,29 +95,21 @@ const forgetAtOnce = 64
 
 // completePurges brings the purges of format 1, which kept the handle, the ID and the private keys, up to today's.
 func (l *Leader) completePurges() error {
-	var complete bool
-	l.log.Locked(func(h *store.Header) { complete = h.PurgesComplete || h.LastRepo == 0 })
 	var purges errgroup.Group
 	purges.SetLimit(forgetAtOnce)
 	purged := func(s *actor.State) bool { return s.Rev != 0 && !s.Loaded() }
-	var err error
-	if !complete {
-		err = l.view.States("", func(did string, s *actor.State) bool {
-			if s.Status == actor.Untracked { // Format 1 had no list of them.
-				purges.Go(func() error {
-					return l.log.Commit(l.ctx, func(e *entry.Entry) { e.SetExcluded(store.Excluded{In: store.Untracked, Name: did}, true) })
-				})
-			}
-			if purged(s) {
-				purges.Go(func() error { return l.runBulk(l.ctx, l.purge(did, purged)) })
-			}
-			return l.ctx.Err() == nil
-		})
-	}
-	if err = errors.Join(err, purges.Wait(), l.ctx.Err()); err == nil {
-		l.log.Note(func(h *store.Header) { h.PurgesComplete = true })
-	}
-	return err
+	err := l.view.States("", func(did string, s *actor.State) bool {
+		if s.Status == actor.Untracked { // Format 1 had no list of them.
+			purges.Go(func() error {
+				return l.log.Commit(l.ctx, func(e *entry.Entry) { e.SetExcluded(store.Excluded{In: store.Untracked, Name: did}, true) })
+			})
+		}
+		if purged(s) {
+			purges.Go(func() error { return l.runBulk(l.ctx, l.purge(did, purged)) })
+		}
+		return l.ctx.Err() == nil
+	})
+	return errors.Join(err, purges.Wait())
 }
 
 // loadConsumers also sorts those of format 1 out of the shard's apps.

@@ -13,7 +13,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // message is one step of a repo's actor. step may change the repo and add to
@@ -274,9 +273,6 @@ func (r *repo) settle() error {
 // save appends the state, the repo's writes and p, which may be nil, to the log
 // as one. If it fails, it has appended nothing.
 func (r *repo) save(p *change.Prepared) error {
-	if r.Testimony != r.saved.Testimony && r.l.log.Version() < version.Sixth {
-		r.FitVersion5()
-	}
 	changed := r.State != r.saved.State || p != nil && p.Logged != nil
 	if !changed && r.out == nil && p == nil {
 		return nil

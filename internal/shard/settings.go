@@ -11,7 +11,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Settings is a shard's copy of what holds for the whole mirror. Package settings keeps the copies alike.
@@ -64,11 +63,7 @@ func (l *Leader) OrderSettings(ctx context.Context, o SettingsOrder, placed func
 	return l.changeSettings(ctx, func(e *entry.Entry) error {
 		placed()
 		e.Header.Excluded, e.Header.RestoreListed = cmp.Or(o.List, e.Header.Excluded), cmp.Or(o.RestoreListed, e.Header.RestoreListed)
-		if e.Header.Format >= version.Sixth {
-			l.placeHosts(e, o.Hosts)
-		} else {
-			l.hiddenHosts.change(e, o.Hosts)
-		}
+		l.placeHosts(e, o.Hosts)
 		if c := o.Collections; c != nil {
 			return l.setCollections(e, Collections{c.Filter, max(e.Header.FilterChange.Order, c.Order) + 1})
 		}
@@ -102,17 +97,13 @@ func (l *Leader) FollowSettings(ctx context.Context, read func(context.Context) 
 	}
 	var same bool
 	l.log.Locked(func(h *store.Header) {
-		if h.Format >= version.Sixth {
-			want.List = h.Excluded // Later lists are among the orders.
-		}
-		same = len(changes()) == 0 && h.Excluded == want.List && h.FilterChange.Order == want.Collections.Order && slices.Equal(h.Collections, want.Collections.Filter)
+		same = len(changes()) == 0 && h.FilterChange.Order == want.Collections.Order && slices.Equal(h.Collections, want.Collections.Filter)
 	})
 	if same {
 		return l.log.Settle(ctx)
 	}
 	return l.changeSettings(ctx, func(e *entry.Entry) error {
 		l.hiddenHosts.change(e, changes())
-		e.Header.Excluded = want.List
 		return l.setCollections(e, want.Collections)
 	})
 }

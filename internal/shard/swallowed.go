@@ -8,18 +8,17 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/verify"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // deletesWait reports whether a commit has deletes to tell, of an account that is hidden before its first load.
 func (r *repo) deletesWait(ev *verify.Event) bool {
-	return r.Rev == 0 && !r.Active() && r.l.log.Version() >= version.Sixth && len(r.SwallowedDeletes(r.commitWorld(), ev)) > 0
+	return r.Rev == 0 && !r.Active() && len(r.SwallowedDeletes(r.commitWorld(), ev)) > 0
 }
 
 // tellDeletes logs those of a commit that the first load covers, for readers who know the repo from elsewhere.
 func (r *repo) tellDeletes(ev *verify.Event) error {
 	l := r.l
-	if r.Rev != 0 && r.InLog.Ahead == 0 || l.log.Version() < version.Sixth {
+	if r.Rev != 0 && r.InLog.Ahead == 0 {
 		return nil
 	}
 	filters, wanted := l.changes.Filters()

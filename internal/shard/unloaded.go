@@ -17,9 +17,6 @@ import (
 func (l *Leader) numberUnloaded() error {
 	var log store.ChangeLog
 	l.log.Locked(func(h *store.Header) { log = h.Changes })
-	if log.AllNumbered {
-		return nil
-	}
 	var writes errgroup.Group
 	writes.SetLimit(forgetAtOnce)
 	var returns changelog.Returns
@@ -39,10 +36,8 @@ func (l *Leader) numberUnloaded() error {
 	})
 	if err = errors.Join(err, writes.Wait(), l.ctx.Err()); err != nil {
 		return err
-	} else if err := l.recordReturns(&returns, log); err != nil {
-		return err
 	}
-	return l.log.Commit(l.ctx, func(e *entry.Entry) { e.Header.Changes.AllNumbered = true })
+	return l.recordReturns(&returns, log)
 }
 
 func (l *Leader) recordReturns(returns *changelog.Returns, log store.ChangeLog) error {
@@ -56,6 +51,7 @@ func (l *Leader) recordReturns(returns *changelog.Returns, log store.ChangeLog) 
 			for _, row := range some {
 				e.PutLoad(row)
 			}
+			l.consumers.RenewSlots(e.Changes())
 		})
 	}
 	return err

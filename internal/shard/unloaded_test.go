@@ -20,7 +20,14 @@ type unswept struct{ mute }
 
 func (unswept) Suspect() <-chan struct{} { return nil }
 
-func TestTheFirstPassRecordsTheReturnsOfFormat2(t *testing.T) {
+func TestTheFirstPassRecordsTheReturnsOfFormat2(t *testing.T) { requireReturnRecorded(t, 2, false) }
+
+// The third and the fourth release had that pass, and it recorded none.
+func TestARaiseRecordsTheReturnsThatEarlierPassesOverlooked(t *testing.T) {
+	requireReturnRecorded(t, 5, true)
+}
+
+func requireReturnRecorded(t *testing.T, format int, hadPass bool) {
 	synctest.Test(t, func(t *testing.T) {
 		const did = "did:web:a.test"
 		db := changelogtest.NewStore(t)
@@ -30,7 +37,7 @@ func TestTheFirstPassRecordsTheReturnsOfFormat2(t *testing.T) {
 		}
 		old.Update(func(u changelog.Update, _ *changelog.Consumers) {
 			u.PutLoad(store.Load{Number: 2, DID: did})
-			u.Header.Changes.AllNumbered = false
+			u.Header.Format, u.Header.Changes.AllNumbered = format, hadPass
 		})
 
 		ctx, end := context.WithCancel(t.Context())

@@ -52,7 +52,7 @@ type ChangeLog struct {
 	Unsure uint64 `cbor:"36,keyasint,omitempty"`
 	// SetAside is the last position at which entries were set aside.
 	SetAside uint64 `cbor:"38,keyasint,omitempty"`
-	// Hidden, from version.Sixth, is the position of the last hiding of a loaded repo that came before its entry.
+	// Hidden is the position of the last hiding of a loaded repo that came before its entry.
 	Hidden uint64 `cbor:"56,keyasint,omitempty"`
 	// AllNumbered is set once every account that a consumer may hold has a load number.
 	AllNumbered bool `cbor:"24,keyasint,omitempty"`

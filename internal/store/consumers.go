@@ -30,7 +30,7 @@ type Consumer struct {
 	Excused uint64 `cbor:"36,keyasint,omitempty"`
 	// Resumed is the position at which an operator last let it go on after a restore, or 0. It may then hold any repo.
 	Resumed uint64 `cbor:"35,keyasint,omitempty"`
-	// EveryLoad, from version.Sixth, gives a turn after that resume to each load number of an account that has no copy.
+	// EveryLoad gives a turn after that resume to each load number of an account that has no copy. A resume before version 6 lacks it.
 	EveryLoad bool `cbor:"45,keyasint,omitempty"`
 
 	// NeedsDeletes is the position since which none of its connections could do without a purge's ops, or 0.

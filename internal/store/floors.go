@@ -1,7 +1,5 @@
 package store
 
-import "github.com/larkfeed/atmirror/internal/version"
-
 // A new consumer's slots and a new app's log begin above those of all that were dropped. The header's LogFloor serves
 // both until AppFloor is set. They must part, since a loss skips many slots, and an app's readers wait for each position's date.
 
@@ -24,8 +22,6 @@ func (h *Header) RaiseAppFloor(position uint64) {
 
 // RaiseSlotFloor has later consumers begin after a slot.
 func (h *Header) RaiseSlotFloor(slot uint64) {
-	if h.Format >= version.Sixth {
-		h.AppFloor = h.AppLogStart()
-	}
+	h.AppFloor = h.AppLogStart()
 	h.LogFloor = max(h.LogFloor, slot)
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/internal/pack"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A record's stored form is the CID's codec and the record, from which the CID is
@@ -21,14 +20,6 @@ const escapedZero = 0x80
 func isCID(b []byte) bool { return len(b) == len(atp.CID{}) && atp.CID(b).Valid() }
 
 func needsEscape(e atp.Entry) bool { return e.CID.Codec() == 0 && isCID(e.Record) }
-
-// VersionFor returns the cluster version from which a record can be stored.
-func VersionFor(e atp.Entry) int {
-	if needsEscape(e) {
-		return version.Sixth
-	}
-	return version.First
-}
 
 // Unescaped is the other reading of an entry that has only a CID: before there was an escape, those bytes
 // may have been a record. Only a signed tree can tell which reading is right.

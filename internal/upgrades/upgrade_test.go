@@ -55,6 +55,8 @@ func TestAnUpgradeSurvivesKills(t *testing.T) {
 		points  []string
 	}{
 		{"consumers", []string{"log-before-sync:2", "log-after-sync:3", "apply-before:6", "apply-after:9"}},
+		{"consumers", []string{"migration-before-mark", "migration-before-mark:3", "migration-before-mark:5"}},
+		{"consumers-3", []string{"migration-before-mark", "migration-before-mark:2"}},
 		{"apps", []string{"apply-after:9", "merge-before-ingest", "merge-before-listing", "merge-before-listing:2"}},
 		{"apps", []string{"merge-after-listing:2", "upgrade-after-shard", "merge-after-listing"}},
 	} {

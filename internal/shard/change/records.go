@@ -1,33 +1,12 @@
 package change
 
 import (
-	"fmt"
-
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
-
-// storable refuses a record that some node of the cluster would misread.
-func (p *Prepared) storable(e atp.Entry) error {
-	if needed := store.VersionFor(e); needed > version.First && p.Keeps(e.Path) && needed > p.shard.Log.Version() {
-		return fmt.Errorf("the record %.80q can be stored once the cluster's version is raised to %d", e.Path, needed)
-	}
-	return nil
-}
-
-// CheckOps must pass the ops that are to go to PutOps.
-func (p *Prepared) CheckOps(ops []atp.Op) error {
-	for i := range ops {
-		if err := p.storable(atp.Entry{Path: ops[i].Path, CID: ops[i].CID, Record: ops[i].Record}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // PutOps writes ops as rows on top of a copy. It must follow the last spill.
 func (p *Prepared) PutOps(copyID uint64, ops []atp.Op) (added actor.Counts) {
@@ -58,9 +37,6 @@ func (p *Prepared) Pack(copyID uint64, walk func(func(atp.Entry) error) error) (
 		packed = packed.Plus(1, kept)
 		if !kept {
 			e.Record = nil
-		}
-		if err := p.storable(e); err != nil {
-			return err
 		}
 		packer.Add(p.Writes, e)
 		if err := pace.Breathe(p.ctx, int(packed.Records)); err != nil {

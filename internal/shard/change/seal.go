@@ -6,7 +6,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Seals reports whether RunApps has left a purged account's private keys in place.
@@ -22,7 +21,7 @@ func (p *Prepared) PutSeal(heir uint32, until actor.Time) {
 
 // newSeal returns nil unless the change is a purge that the operator has not ordered.
 func (p *Prepared) newSeal(base *actor.State, c *app.Change) *store.Seal {
-	if c.Kind == app.Purge && base.Loaded() && base.Status == actor.Deleted && p.shard.Log.Version() >= version.Sixth {
+	if c.Kind == app.Purge && base.Loaded() && base.Status == actor.Deleted {
 		for range p.apps.Fed {
 			return &store.Seal{Retired: base.ID, DID: c.DID, Announcer: base.DeletedBy()}
 		}

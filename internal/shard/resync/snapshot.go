@@ -46,7 +46,7 @@ func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 				small, err = change.Collect(ops)
 			}
 			if err == nil {
-				ops, err = change.OpsOf(small), p.CheckOps(small)
+				ops = change.OpsOf(small)
 			} else if errors.Is(err, change.ErrLarge) {
 				copyID, fresh = p.NewID(), true
 				packed, err = p.Pack(copyID, func(fn func(atp.Entry) error) error { return x.Walk(head.Data, fn) })

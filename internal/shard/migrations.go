@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"errors"
+
+	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
+)
+
+// migration brings up to date rows that an earlier release wrote. Its mark in the header is set after its last write,
+// and the next leader begins again without it. So each step of run must leave the shard sound, and bear repeating.
+type migration struct {
+	name string
+	// blocks is set if the shard must not serve before its end. The others run side by side, in the background.
+	blocks bool
+	mark   func(*store.Header) *bool
+	// needless reports whether the header alone shows that there is nothing to do.
+	needless func(*store.Header) bool
+	run      func(*Leader) error
+}
+
+// migrations are numbered from 1, and a new one goes last. Rows that need none are read in their old form (oldformat*.go).
+var migrations = []migration{
+	1: {"complete the purges of format 1", true, func(h *store.Header) *bool { return &h.PurgesComplete }, isEmpty, (*Leader).completePurges},
+	2: {"number the accounts without a copy", true, func(h *store.Header) *bool { return &h.Changes.AllNumbered }, isEmpty, (*Leader).numberUnloaded},
+	3: {"count the records that are not kept", false, func(h *store.Header) *bool { return &h.Counted }, isEmpty, (*Leader).countUnkept},
+	4: {"index the troubled repos", false, func(h *store.Header) *bool { return &h.TroubledIndexed }, hasNoTrouble, (*Leader).indexTroubled},
+	5: {"look for thefts from before format 4", false, func(h *store.Header) *bool { return &h.TheftsSought }, isEmpty, (*Leader).findOldThefts},
+}
+
+var beforeMark = crashpoint.New("migration-before-mark")
+
+func isEmpty(h *store.Header) bool      { return h.LastRepo == 0 }
+func hasNoTrouble(h *store.Header) bool { return h.Repos.Troubled() == 0 }
+
+// raise fits the header that a new leader has read to this program. It goes out with the first entry.
+func raise(h *store.Header) {
+	if h.Format < version.Oldest { // Before the fifth release, migration 2 overlooked the returns of format 2.
+		h.Format, h.Changes.AllNumbered = version.Oldest, false
+	}
+	for _, m := range migrations[1:] {
+		*m.mark(h) = *m.mark(h) || m.needless(h)
+	}
+}
+
+// migrate returns once those that block have ended, and has begun the others.
+func (l *Leader) migrate() error {
+	for number, m := range migrations {
+		done := number == 0
+		if l.log.Locked(func(h *store.Header) { done = done || *m.mark(h) }); done {
+			continue
+		}
+		run := func() error {
+			if !m.blocks {
+				select {
+				case <-l.running:
+				case <-l.ctx.Done():
+				}
+			}
+			if err := errors.Join(m.run(l), l.ctx.Err()); err != nil {
+				return err
+			}
+			beforeMark.Hit()
+			l.logger.Info("a migration has ended", "number", number, "migration", m.name)
+			return l.log.Commit(l.ctx, func(e *entry.Entry) { *m.mark(e.Header) = true })
+		}
+		if !m.blocks {
+			l.spawn(run)
+		} else if err := run(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
