@@ -21,6 +21,10 @@ func opOf(o atp.Op) Op {
 	return Op{Action(o.Action), o.Path, CID(o.CID), CID(o.Prev), Record(o.Record), Record(o.Old)}
 }
 
+// Refused reports whether the mirror has refused the new record's content, as it does one over 1 MiB.
+// Record is then empty, and so is Old in the op that replaces it.
+func (o Op) Refused() bool { return atp.Record(o.Record).StandsFor(atp.CID(o.CID)) }
+
 // Collection returns the first part of the path.
 func (o Op) Collection() string { return atp.Op{Path: o.Path}.Collection() }
 
@@ -47,6 +51,9 @@ type Entry struct {
 	Record Record
 }
 
+// Refused is as in [Op].
+func (e Entry) Refused() bool { return atp.Record(e.Record).StandsFor(atp.CID(e.CID)) }
+
 func entryOf(e atp.Entry) Entry { return Entry{e.Path, CID(e.CID), Record(e.Record)} }
 
 // Record is a record's DAG-CBOR block, exactly as its author stored it. It may hold anything.
@@ -70,6 +77,9 @@ func (r Record) Bytes(path ...string) ([]byte, bool) { return atp.Record(r).Byte
 
 // Int returns the integer at path.
 func (r Record) Int(path ...string) (int64, bool) { return atp.Record(r).Int(path...) }
+
+// Float returns the number at path, be it a float or an integer.
+func (r Record) Float(path ...string) (float64, bool) { return atp.Record(r).Float(path...) }
 
 // Bool returns the boolean at path.
 func (r Record) Bool(path ...string) (value, ok bool) { return atp.Record(r).Bool(path...) }

@@ -204,7 +204,7 @@ func TestMistakesFailTheTestAndSayWhy(t *testing.T) {
 	for want, mistake := range map[string]func(){
 		"cannot digest this":   func() { m.Account("bob").Create(notes, `{"text": "poison"}`) },
 		"one JSON object":      func() { alice.Create(notes, `{} {}`) },
-		"integers":             func() { alice.Create(notes, `{"a": [1.5]}`) },
+		"integers":             func() { alice.Create(notes, `{"a": [9223372036854775808]}`) },
 		"SHA-256 CID":          func() { alice.Create(notes, `{"a": {"$link": "x"}}`) },
 		"a path is like":       func() { alice.Put("nowhere", `{}`) },
 		"no such record":       func() { alice.Delete(notes + "/a") },

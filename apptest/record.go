@@ -42,9 +42,12 @@ func encode(record any) (_ atp.Record, err error) {
 func fromJSON(value any) (_ any, err error) {
 	switch value := value.(type) {
 	case json.Number:
+		if strings.ContainsAny(value.String(), ".eE") {
+			return value.Float64()
+		}
 		n, err := value.Int64()
 		if err != nil {
-			return nil, errors.New("a record's numbers are integers of 64 bits, not " + value.String())
+			return nil, errors.New("a record's integers have 64 bits, unlike " + value.String())
 		}
 		return n, nil
 	case []any:

@@ -47,7 +47,9 @@ func (c *repoCmd) Run(ctx context.Context, out io.Writer) error {
 				t.row(line[0], line[1])
 			}
 		}
-		t.row("Records", r.Records)
+		if t.row("Records", r.Records); r.Refused > 0 {
+			t.row("Refused records", r.Refused)
+		}
 		if r.State != query.StateSynchronized {
 			t.row("Commits waiting", r.Buffered)
 			t.row("Retries", r.Retries)

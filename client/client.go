@@ -119,6 +119,8 @@ type Op struct {
 	// A record that has no JSON form comes as its bytes.
 	RecordCBOR []byte `json:"record_cbor"`
 	OldCBOR    []byte `json:"old_cbor"`
+	// Refused says that the new record has only its CID, as one over 1 MiB does. The op that replaces it has no Old.
+	Refused bool `json:"refused"`
 }
 
 // Split returns the two halves of the path.

@@ -25,6 +25,7 @@ var verdicts = []struct {
 	{handles.ErrNoAnswer, http.StatusServiceUnavailable, "HandleUnchecked"},
 	{handles.ErrBusy, http.StatusServiceUnavailable, "Busy"},
 	{query.ErrPartial, http.StatusNotImplemented, "MethodNotImplemented"},
+	{query.ErrIncomplete, http.StatusBadRequest, "RepoIncomplete"},
 	{query.ErrNotKept, http.StatusBadRequest, "CollectionNotMirrored"},
 	{query.ErrNotFetched, http.StatusServiceUnavailable, "NotFetchedYet"},
 	{atp.ErrNoJSON, http.StatusBadRequest, "RecordHasNoJSON"},

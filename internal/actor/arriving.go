@@ -12,6 +12,7 @@ func (r *Repo) awaitsArrival(w World, c Claim, by Party) bool {
 	}
 	switch {
 	case end <= w.Now:
+		r.Witnesses |= byPatience
 		return false
 	case witnessed:
 		r.Check, r.CheckAt = true, end

@@ -20,5 +20,19 @@ func TestAnAccountThatMovesBeforeItsFirstLoadIsNotCalledDeleted(t *testing.T) {
 	require.True(t, announced.Check)
 	require.Equal(t, Deleted, announced.after(deniedAfter(maxLag)).Status)
 
-	require.Equal(t, Deleted, s.after(moveTo(hostOne)).after(deniedAfter(time.Second)).Status, "it has not moved")
+}
+
+func TestABareDenialOfAnUnloadedAccountOnlyHidesIt(t *testing.T) {
+	s := accountWorld{Repo: Repo{DID: "did:plc:small", State: State{ID: 1, Known: true}}, w: smallAccount().w, exportUp: true}.after(moveTo(hostOne))
+	deny := func(s *accountWorld) { hostAnswers(s, Claim{Status: Deleted}) }
+	announce := func(s *accountWorld) { s.Account(s.w, Claim{Status: Deleted, Relay: relayA}) }
+	list := func(s *accountWorld) { s.Listed(s.w, hostOne, Claim{Status: Deleted}) }
+
+	denied := s.after(deny)
+	require.Equal(t, Deactivated, denied.Status)
+	require.Empty(t, denied.after(func(s *accountWorld) { hostAnswers(s, Claim{Active: true}) }).Status)
+	for _, witness := range []func(*accountWorld){announce, list} {
+		require.Equal(t, Deleted, denied.after(witness).Status)
+		require.Equal(t, Deleted, s.after(witness).after(deny).Status)
+	}
 }

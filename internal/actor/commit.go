@@ -86,6 +86,9 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 			r.noteUnverified(w, c.Rev)
 		}
 		return Verdict{Outcome: Wait}
+	case r.Key.Unsupported():
+		r.noteUncheckable(w, c.Rev)
+		return Verdict{Outcome: Ignore}
 	case r.Key == "" || ev.Verify(r.Key) != nil:
 		return Verdict{Outcome: r.badSignature(w, from)}
 	case r.Vetting || first && w.Unvetted && !r.blocked():

@@ -2,8 +2,8 @@ package actor
 
 // What the leader has done with a repo's place in the store.
 
-// Counts is some records, and those of them that the mirror does not keep.
-type Counts struct{ Records, Unkept int64 }
+// Counts is some records, those of them that the mirror does not keep, and those of the others that it has refused.
+type Counts struct{ Records, Unkept, Refused int64 }
 
 // Plus adds n records, which are kept or not.
 func (c Counts) Plus(n int64, kept bool) Counts {
@@ -22,11 +22,13 @@ func (s *State) BeganCopy(copyID uint64) { s.Copy = copyID }
 
 // Packed replaces the copy with a new one, which has no rows yet.
 func (s *State) Packed(copyID uint64, c Counts) {
-	s.Copy, s.Rows, s.Records, s.Unkept, s.Counted = copyID, 0, c.Records, c.Unkept, true
+	s.Copy, s.Rows, s.Records, s.Unkept, s.RefusedRecords, s.Counted = copyID, 0, c.Records, c.Unkept, c.Refused, true
 }
 
 // Added counts the records that rows have added to the copy, less those that they removed.
-func (s *State) Added(c Counts) { s.Records, s.Unkept = s.Records+c.Records, s.Unkept+c.Unkept }
+func (s *State) Added(c Counts) {
+	s.Records, s.Unkept, s.RefusedRecords = s.Records+c.Records, s.Unkept+c.Unkept, s.RefusedRecords+c.Refused
+}
 
 // AddedRows counts rows that were written on the copy's packs. A fold makes n negative.
 func (s *State) AddedRows(n int64) { s.Rows += n }
@@ -40,7 +42,9 @@ func (s *State) CountedUnkept(was *State, unkept int64) {
 }
 
 // Emptied follows the deletion of all that was stored under the repo's ID, and gives it another.
-func (s *State) Emptied(id uint32) { s.ID, s.Copy, s.Records, s.Unkept, s.Rows = id, 0, 0, 0, 0 }
+func (s *State) Emptied(id uint32) {
+	s.ID, s.Copy, s.Records, s.Unkept, s.RefusedRecords, s.Rows = id, 0, 0, 0, 0, 0
+}
 
 // Freeze makes the repo's commits wait for a large change.
 func (r *Repo) Freeze() { r.Frozen = true }

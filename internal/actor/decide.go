@@ -58,8 +58,10 @@ func (s *State) Objection() string {
 
 // isDeleted takes two witnesses before records go, unless one is the directory's tombstone.
 func (r *Repo) isDeleted(w World) bool {
-	if r.Tombstoned && r.Key == "" && r.Host == "" || r.Said == Deleted && (!r.Loaded() || r.Status == Deleted) {
+	if r.Tombstoned && r.Key == "" && r.Host == "" || r.Said == Deleted && r.Status == Deleted {
 		return true
+	} else if !r.Loaded() { // Nothing is left to purge, but a client may know the account from elsewhere.
+		return r.Said == Deleted && (r.Rev != 0 || r.Witnesses != 0)
 	}
 	return r.deletionIsWitnessed() && !r.mayHaveMoved(w)
 }

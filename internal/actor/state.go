@@ -70,18 +70,19 @@ const (
 type State struct {
 	ID uint32 // in order of arrival within the shard; 0 until first stored
 
-	Rev        atp.Rev // of the last verified commit. It never falls, and survives a purge
-	Root       atp.CID // none while no records are held
-	Commit     string  // the signed block
-	Copy       uint64  // names the records in the store
-	Records    int64
-	Unkept     int64 // of Records, those of which a partial mirror has only the CID
-	Counted    bool  // Unkept counts the whole copy, and not only the commits since format 1
-	Filters    Filters
-	Rows       int64  // ops written since the last fold; the copy has no more rows on its packs
-	Stage      uint64 // in format 1, app rows that were still draining into place
-	VerifiedAt Time   // when the stored records were last shown to give Root
-	Damaged    bool   // they did not; nothing is served or applied until a repair
+	Rev            atp.Rev // of the last verified commit. It never falls, and survives a purge
+	Root           atp.CID // none while no records are held
+	Commit         string  // the signed block
+	Copy           uint64  // names the records in the store
+	Records        int64
+	Unkept         int64 // of Records, those of which a partial mirror has only the CID
+	RefusedRecords int64 // of the others, those whose content is not taken; from version.Seventh
+	Counted        bool  // Unkept counts the whole copy, and not only the commits since format 1
+	Filters        Filters
+	Rows           int64  // ops written since the last fold; the copy has no more rows on its packs
+	Stage          uint64 // in format 1, app rows that were still draining into place
+	VerifiedAt     Time   // when the stored records were last shown to give Root
+	Damaged        bool   // they did not; nothing is served or applied until a repair
 
 	Apps    uint32 // every app with an ID up to this one has seen the repo...
 	Skipped AppSet // ...but for these, which wait until the account is active

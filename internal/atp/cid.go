@@ -3,6 +3,7 @@ package atp
 import (
 	"crypto/sha256"
 	"encoding/base32"
+	"encoding/binary"
 	"fmt"
 )
 
@@ -45,7 +46,32 @@ func ParseCID(s string) (CID, error) {
 }
 
 // Valid reports whether c is a version 1 CID with a one-byte codec and a SHA-256 digest.
-func (c CID) Valid() bool { return c[0] == 1 && c[1] < 0x80 && c[2] == 0x12 && c[3] == 0x20 }
+func (c CID) Valid() bool { return c.WellFormed() && c[2] == 0x12 }
+
+// WellFormed is Valid for any hash of that size.
+func (c CID) WellFormed() bool { return c[0] == 1 && c[1] < 0x80 && c[2] < 0x80 && c[3] == 0x20 }
+
+// maxCIDBytes is the bound that the protocol's guide to validation suggests.
+const maxCIDBytes = 100
+
+// CIDLen returns the length of the version 1 CID, of any codec and hash, that b starts with, or else 0.
+func CIDLen(b []byte) int {
+	if len(b) == 0 || b[0] != 1 {
+		return 0
+	}
+	at, digest := 1, uint64(0)
+	for range 3 { // the codec, the hash and its length
+		var n int
+		if digest, n = binary.Uvarint(b[at:]); n <= 0 || n > 1 && b[at+n-1] == 0 {
+			return 0
+		}
+		at += n
+	}
+	if digest > uint64(min(len(b), maxCIDBytes)-at) {
+		return 0
+	}
+	return at + int(digest)
+}
 
 // Codec says what kind of block c names.
 func (c CID) Codec() byte { return c[1] }

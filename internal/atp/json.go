@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"unicode/utf8"
@@ -32,39 +33,49 @@ var (
 	errKeyOrder    = errors.New("keys are repeated or out of order")
 	errReservedKey = errors.New("a map has the key $link, $bytes or __proto__")
 	errInteger     = errors.New("an integer is beyond 53 bits")
-	errSimple      = errors.New("it holds a float or an undefined value")
+	errSimple      = errors.New("it holds an undefined value, an infinity or a NaN")
 	errUTF8        = errors.New("text is not UTF-8")
-	errLink        = errors.New("a tag is not a link to a CBOR or raw block by SHA-256")
+	errLink        = errors.New("a tag is not a link with a version 1 CID")
 	errTypeField   = errors.New("$type is empty or not text")
-	errBlob        = errors.New("a blob is not exactly $type, a raw ref, a mimeType and a size")
+	errBlob        = errors.New("a blob lacks a raw ref, a mimeType or a size")
 )
 
-// AppendJSON appends the record's JSON form. It refuses, returning dst at its old length, any
-// record outside the data model and any that the @atproto/tap client cannot parse: that client
-// never acknowledges such an event, which blocks its repo for good.
+// converter reads a record for its JSON form.
+type converter struct {
+	dagcbor.Reader
+	extended bool
+}
+
+// AppendJSON appends the record's JSON form. It refuses, returning dst at its old length, a record
+// that has none which a JavaScript client would read as it was written.
 func (r Record) AppendJSON(dst []byte) ([]byte, error) {
-	in := dagcbor.NewReader(r)
+	out, _, err := r.AppendExtendedJSON(dst)
+	return out, err
+}
+
+// AppendExtendedJSON is AppendJSON, and also reports whether the record uses the room that the data model keeps for
+// growth: a float, a link of a new kind or a blob with a new field. Strict clients, such as @atproto/tap, refuse those today.
+func (r Record) AppendExtendedJSON(dst []byte) (_ []byte, extended bool, _ error) {
+	in := converter{Reader: dagcbor.NewReader(r)}
 	if len(r) == 0 || dagcbor.Major(r[0]>>5) != dagcbor.Map {
 		in.Fail(errNotMap)
 	}
 	out := appendValue(dst, &in, 1)
 	if err := in.End(); err != nil {
-		return dst, fmt.Errorf("%w: %w", ErrNoJSON, err)
+		return dst, false, fmt.Errorf("%w: %w", ErrNoJSON, err)
 	}
-	return out, nil
+	return out, in.extended, nil
 }
 
-func appendValue(dst []byte, in *dagcbor.Reader, depth int) []byte {
+func appendValue(dst []byte, in *converter, depth int) []byte {
 	item := in.Rest()
-	if len(item) > 0 && dagcbor.Major(item[0]>>5) == dagcbor.Text {
-		return appendString(dst, in, in.Text())
-	} else if len(item) > 0 && dagcbor.Major(item[0]>>5) == dagcbor.Tag {
-		cid := (*CID)(in.Link())
-		if cid == nil || !cid.Valid() || cid.Codec() != CodecCBOR && cid.Codec() != CodecRaw {
-			in.Fail(errLink)
-			return dst
-		}
-		return append(cid.appendText(append(dst, `{"$link":"`...)), `"}`...)
+	switch {
+	case len(item) > 0 && dagcbor.Major(item[0]>>5) == dagcbor.Text:
+		return appendString(dst, &in.Reader, in.Text())
+	case len(item) > 0 && dagcbor.Major(item[0]>>5) == dagcbor.Tag:
+		return appendLink(dst, in)
+	case in.AtFloat():
+		return appendFloat(dst, in)
 	}
 	major, n := in.Head()
 	if in.Err() != nil {
@@ -107,7 +118,46 @@ func appendValue(dst []byte, in *dagcbor.Reader, depth int) []byte {
 	return dst
 }
 
-func appendArray(dst []byte, in *dagcbor.Reader, items, depth int) []byte {
+func appendLink(dst []byte, in *converter) []byte {
+	cid := readAnyLink(&in.Reader)
+	if cid == nil {
+		in.Fail(errLink)
+		return dst
+	}
+	dst = append(dst, `{"$link":"`...)
+	if len(cid) == len(CID{}) && CID(cid).Valid() && (cid[1] == CodecCBOR || cid[1] == CodecRaw) {
+		return append((*CID)(cid).appendText(dst), `"}`...)
+	}
+	in.extended = true
+	return append(base32Lower.AppendEncode(append(dst, 'b'), cid), `"}`...)
+}
+
+// readAnyLink returns the version 1 CID in a link, or nil.
+func readAnyLink(in *dagcbor.Reader) []byte {
+	in.Expect("\xd8\x2a")
+	if link := in.Bytes(); len(link) > 1 && link[0] == 0 && CIDLen(link[1:]) == len(link)-1 {
+		return link[1:]
+	}
+	return nil
+}
+
+// appendFloat writes the fewest digits that give the same float, and always a point or an exponent.
+func appendFloat(dst []byte, in *converter) []byte {
+	f, start := in.Float(), len(dst)
+	if in.extended = true; math.IsNaN(f) || math.IsInf(f, 0) {
+		in.Fail(errSimple)
+		return dst
+	}
+	if size := math.Abs(f); size != 0 && (size < 1e-6 || size >= 1e21) {
+		return strconv.AppendFloat(dst, f, 'e', -1, 64)
+	}
+	if dst = strconv.AppendFloat(dst, f, 'f', -1, 64); bytes.IndexByte(dst[start:], '.') < 0 {
+		dst = append(dst, ".0"...)
+	}
+	return dst
+}
+
+func appendArray(dst []byte, in *converter, items, depth int) []byte {
 	dst = append(dst, '[')
 	for i := 0; i < items && in.Err() == nil; i++ {
 		if i > 0 {
@@ -119,7 +169,7 @@ func appendArray(dst []byte, in *dagcbor.Reader, items, depth int) []byte {
 }
 
 // appendMap converts the entries of self, whose head has been read.
-func appendMap(dst []byte, in *dagcbor.Reader, self Record, entries, depth int) []byte {
+func appendMap(dst []byte, in *converter, self Record, entries, depth int) []byte {
 	dst = append(dst, '{')
 	var last []byte
 	for i := 0; i < entries && in.Err() == nil; i++ {
@@ -137,23 +187,35 @@ func appendMap(dst []byte, in *dagcbor.Reader, self Record, entries, depth int) 
 		case "$link", "$bytes", "__proto__":
 			in.Fail(errReservedKey)
 		case "$type":
-			ahead := *in
+			ahead := in.Reader
 			if name := ahead.Text(); len(name) == 0 {
 				in.Fail(errTypeField)
-			} else if string(name) == "blob" && (entries != 4 || !self.validBlob()) {
-				in.Fail(errBlob)
+			} else if string(name) == "blob" {
+				in.checkBlob(self, entries)
 			}
 		}
-		dst = appendValue(append(appendString(dst, in, key), ':'), in, depth+1)
+		dst = appendValue(append(appendString(dst, &in.Reader, key), ':'), in, depth+1)
 	}
 	return append(dst, '}')
 }
 
+// checkBlob takes the map that self starts with.
+func (in *converter) checkBlob(self Record, entries int) {
+	if entries != 4 {
+		const maxBytes = 4 << 10 // so that blobs inside one another cannot cost the square of their depth
+		in.extended, self = true, self[:min(len(self), maxBytes)]
+	}
+	if !self.validBlob() {
+		in.Fail(errBlob)
+	}
+}
+
 func (r Record) validBlob() bool {
-	ref, _ := r.Link("ref")
+	at := r.seek([]string{"ref"})
+	ref := readAnyLink(&at)
 	size, sized := r.Int("size")
 	mime, _ := r.TextBytes("mimeType")
-	return ref.Codec() == CodecRaw && sized && size >= 0 && bytes.IndexByte(mime, '/') >= 0
+	return ref != nil && ref[1] == CodecRaw && sized && size >= 0 && bytes.IndexByte(mime, '/') >= 0
 }
 
 // appendString quotes text. Most text is plain ASCII, which it copies and checks a word at a time.

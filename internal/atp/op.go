@@ -7,6 +7,9 @@ type Entry struct {
 	Record Record
 }
 
+// Refused reports whether the record's content is not taken. Record is then empty, but not nil.
+func (e Entry) Refused() bool { return e.Record.StandsFor(e.CID) }
+
 // Action says what an Op did. The zero value is no action.
 type Action uint8
 
@@ -39,6 +42,9 @@ type Op struct {
 	Record Record // the new record; nil on delete
 	Old    Record // the old record; nil on create
 }
+
+// Refused is as in [Entry], for the new record.
+func (o Op) Refused() bool { return o.Record.StandsFor(o.CID) }
 
 // Collection returns the first part of the path.
 func (o Op) Collection() string {

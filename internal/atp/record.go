@@ -14,6 +14,12 @@ import (
 // r.Text("subject", "uri"). An empty path means r itself, which suits the results of Field and Items.
 type Record []byte
 
+// StandsFor reports whether r is the empty stand-in for a refused record that has this CID: one that is too large,
+// or is named by a hash that we cannot check. It keeps its place in its repo, so the tree can still be verified.
+func (r Record) StandsFor(cid CID) bool {
+	return len(r) == 0 && r != nil && cid != SumCID(cid.Codec(), nil)
+}
+
 // seek returns a reader at the value that path names, or a stopped one.
 func (r Record) seek(path []string) dagcbor.Reader {
 	in := dagcbor.NewReader(r)
@@ -61,6 +67,15 @@ func (r Record) Bytes(path ...string) ([]byte, bool) {
 func (r Record) Int(path ...string) (int64, bool) {
 	in := r.seek(path)
 	return in.Int(), in.Err() == nil
+}
+
+// Float returns the number at path, be it a float or an integer: a record that was written as JSON has 4 for 4.0.
+func (r Record) Float(path ...string) (float64, bool) {
+	in := r.seek(path)
+	if in.AtFloat() {
+		return in.Float(), in.Err() == nil
+	}
+	return float64(in.Int()), in.Err() == nil
 }
 
 // Bool returns the boolean at path.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/json"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -128,23 +129,24 @@ func TestDataModelVectors(t *testing.T) {
 		require.JSONEq(t, string(v.JSON), string(text))
 	}
 	for _, v := range atptest.Vectors[vector](t, "data-model/data-model-invalid.json") {
-		_, err := fromJSON(t, v.JSON).AppendJSON(nil)
-		require.ErrorIs(t, err, atp.ErrNoJSON, v.Note)
+		_, extended, err := fromJSON(t, v.JSON).AppendExtendedJSON(nil)
+		if require.Equal(t, v.Note == "float", extended, v.Note); !extended {
+			require.ErrorIs(t, err, atp.ErrNoJSON, v.Note)
+		}
 	}
 }
 
 func refusedRecords() map[string]atp.Record {
 	field := func(value any) atp.Record { return encode(object{"a": value}) }
 	raw := func(value string) atp.Record { return atp.Record("\xa1\x61a" + value) }
-	otherCodec := rawCID
-	otherCodec[1] = 0x70
 	return map[string]atp.Record{
 		"nothing":            nil,
 		"array":              encode([]any{}),
 		"trailing byte":      append(slices.Clone(like), 0),
 		"cut":                like[:len(like)-1],
-		"float":              field(1.0),
-		"float like true":    raw("\xf9\x00\x15"),
+		"NaN":                field(math.NaN()),
+		"infinity":           raw("\xfb\xff\xf0\x00\x00\x00\x00\x00\x00"),
+		"cut float":          raw("\xfb\x40"),
 		"undefined":          raw("\xf7"),
 		"long integer":       raw("\x18\x01"),
 		"indefinite":         raw("\x9f\xff"),
@@ -162,12 +164,12 @@ func refusedRecords() map[string]atp.Record {
 		"deep":               nested(atp.MaxRecordDepth + 1),
 		"very deep":          nested(1 << 20),
 		"other tag":          raw("\xc1\x01"),
-		"other codec":        field(verifytest.Link(otherCodec)),
+		"version 0 link":     raw("\xd8\x2a\x58\x23\x00" + string(rawCID[2:])),
+		"link with more":     raw("\xd8\x2a\x58\x26\x00" + string(rawCID[:]) + "x"),
 		"$link key":          field(object{"$link": rawCID.String()}),
 		"$bytes key":         field(object{"$bytes": "AA"}),
 		"__proto__":          field(object{"__proto__": 1}),
 		"empty $type":        field(object{"$type": ""}),
-		"blob extra key":     field(blob(object{"alt": ""})),
 		"blob of CBOR":       field(blob(object{"ref": verifytest.Link(cborCID)})),
 		"blob negative size": field(blob(object{"size": -1})),
 		"blob bare mimeType": field(blob(object{"mimeType": "png"})),
@@ -191,8 +193,10 @@ func checkJSON(t testing.TB, record atp.Record) (text []byte) {
 	for item := range record.Items("langs") {
 		item.Text()
 	}
-	text, err := record.AppendJSON(nil)
-	if err != nil {
+	record.Float("a")
+	text, extended, err := record.AppendExtendedJSON(nil)
+	if err != nil || extended {
+		require.True(t, err != nil || json.Valid(text), "%s", text)
 		return nil
 	}
 	require.Equal(t, record, fromJSON(t, text))

@@ -201,7 +201,7 @@ func (s side) append(dst []byte, withRecord bool) (_ []byte, flags byte) {
 		cid := s.fullCID()
 		return append(dst, cid[:]...), sideCID
 	}
-	if len(s.record) > 0 {
+	if len(s.record) > 0 || len(s.cid) == len(atp.CID{}) && atp.Record(s.record).StandsFor(atp.CID(s.cid)) {
 		dst, flags = appendSized(dst, s.record), sideRecord
 	}
 	if s.cid != nil {

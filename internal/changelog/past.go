@@ -146,7 +146,7 @@ func storedRecords(copies *store.Copies, copyID uint64, r pathRange) opSeq {
 		op := &rawOp{action: atp.Create}
 		for s, err := range copies.Records(copyID, r.lo, r.hi) {
 			if op.path, op.now = s.Path, (side{record: s.Record}); s.Codec != atp.CodecCBOR || len(s.Record) == 0 {
-				cid := atp.SumCID(s.Codec, s.Record)
+				cid := s.CID()
 				op.now.cid = cid[:]
 			}
 			if !yield(op, err) {

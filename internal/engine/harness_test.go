@@ -31,7 +31,7 @@ func ledger(_ context.Context, c *app.Change, b *app.Batch) error {
 	for op := range c.Ops {
 		key := []byte(op.Path)
 		if op.Old != nil {
-			if atp.SumCID(atp.CodecCBOR, op.Old) != op.Prev || string(b.Get(key)) != string(op.Prev[:]) {
+			if atp.SumCID(atp.CodecCBOR, op.Old) != op.Prev && !op.Old.StandsFor(op.Prev) || string(b.Get(key)) != string(op.Prev[:]) {
 				b.Add([]byte("broken"), 1)
 			}
 			b.Add([]byte(op.Collection()), -1)

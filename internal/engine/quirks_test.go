@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
@@ -31,6 +32,7 @@ type oddNet struct {
 
 	mu                      sync.Mutex
 	hostStatus, relayStatus string                      // "" while active
+	multikey                string                      // in place of the repo's own
 	quirks                  map[string]http.HandlerFunc // replace the host's methods
 	frames                  [][]byte
 	sent                    chan struct{} // closed at the next frame
@@ -139,8 +141,12 @@ func (n *oddNet) serveRelay(w http.ResponseWriter, r *http.Request) {
 
 func (n *oddNet) serveDirectory(w http.ResponseWriter, r *http.Request) {
 	if did := n.repo.DID; r.URL.Path == "/"+did {
+		n.mu.Lock()
+		defer n.mu.Unlock()
 		fmt.Fprintf(w, `{"id":%q,"verificationMethod":[{"id":"#atproto","type":"Multikey","controller":%[1]q,"publicKeyMultibase":%q}],
-			"service":[{"id":"#atproto_pds","type":"AtprotoPersonalDataServer","serviceEndpoint":%q}]}`, did, n.repo.Key().String(), n.host)
+			"service":[{"id":"#atproto_pds","type":"AtprotoPersonalDataServer","serviceEndpoint":%q}]}`, did, cmp.Or(n.multikey, n.repo.Key().String()), n.host)
+	} else if strings.HasSuffix(r.URL.Path, "/log/audit") {
+		http.NotFound(w, r)
 	}
 }
 

@@ -51,7 +51,7 @@ func appendOpJSON(dst []byte, op *atp.Op) []byte {
 	dst = appendCID(dst, `,"cid":"`, &op.CID)
 	dst = appendCID(dst, `,"prev":"`, &op.Prev)
 	dst = AppendRecord(dst, `,"record`, op.Record)
-	dst = AppendRecord(dst, `,"old`, op.Old)
+	dst = AppendRecord(AppendRefused(dst, op), `,"old`, op.Old)
 	return append(dst, '}')
 }
 
@@ -83,6 +83,14 @@ func AppendRecord(dst []byte, name string, record atp.Record) []byte {
 	}
 	dst = base64.StdEncoding.AppendEncode(append(dst, `_cbor":"`...), record)
 	return append(dst, '"')
+}
+
+// AppendRefused says so if an op's new record is refused.
+func AppendRefused(dst []byte, op *atp.Op) []byte {
+	if op.Refused() {
+		return append(dst, `,"refused":true`...)
+	}
+	return dst
 }
 
 // AppendString appends s as a JSON string. It is quick for identifiers.

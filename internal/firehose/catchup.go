@@ -281,6 +281,12 @@ func (c *catchUp) frame(ctx context.Context, h *verify.Header, data []byte, at t
 	return nil
 }
 
+func (c *catchUp) passed(seq atp.Seq) {
+	c.src.mu.Lock()
+	defer c.src.mu.Unlock()
+	c.pass(seq)
+}
+
 // checkMarksLocked restarts the subscriptions whose cursor was another frame than the one that now has its seq.
 func (s *Source) checkMarksLocked(seq atp.Seq, mark Mark) {
 	for _, sub := range s.subs {

@@ -52,6 +52,12 @@ type reader interface {
 	tick(now time.Time) error
 }
 
+// stepCounter is a reader that judges the steps between seqs.
+type stepCounter interface {
+	// passed gets the seq of a message of an unknown kind.
+	passed(seq atp.Seq)
+}
+
 // stream runs one connection until it fails, r ends it, or ctx ends.
 func (e *Endpoint) stream(ctx context.Context, cursor atp.Seq, r reader) error {
 	var wg sync.WaitGroup
@@ -153,6 +159,14 @@ func (in *frameReader) pass(ctx context.Context, err error) error {
 	}
 	h := &in.header
 	switch *h, err = verify.Peek(in.buf.Bytes()); {
+	case err == nil && h.Kind == verify.KindUnknown:
+		// Nothing says that it is an event, or will be replayed. So it is never a cursor, and is otherwise only a notice.
+		if to, ok := in.to.(stepCounter); ok {
+			to.passed(h.Seq)
+		}
+		if *h = (verify.Header{Kind: verify.KindInfo}); in.large == nil {
+			return nil
+		}
 	case err != nil || in.buf.Len() > verify.MaxFrameBytes:
 		*h = verify.Header{}
 	case h.Kind == verify.KindError && h.Name == "FutureCursor":

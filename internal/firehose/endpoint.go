@@ -55,7 +55,7 @@ func (r *Router) endpoint() *Endpoint { return relayEndpoint(&r.cfg.Config, &r.t
 type Handler struct {
 	// Opened comes first.
 	Opened func()
-	// Frame gets each event. An unreadable one has seq 0. The arguments are valid during the call.
+	// Frame gets each event. An unreadable one has seq 0, and so has a notice or a message of an unknown kind, which both come as #info. The arguments are valid during the call.
 	Frame func(ctx context.Context, h *verify.Header, data []byte) error
 	// Tick, if set, is called from another goroutine at least twice a second.
 	Tick func() error

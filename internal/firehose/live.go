@@ -215,9 +215,15 @@ func (l *live) frame(ctx context.Context, h *verify.Header, data []byte, at time
 	return nil
 }
 
-// shardOf returns -1 for a frame that no shard wants.
+func (l *live) passed(seq atp.Seq) {
+	l.src.mu.Lock()
+	defer l.src.mu.Unlock()
+	l.pass(seq)
+}
+
+// shardOf returns -1 for a frame that could not be read.
 func (s *Source) shardOf(h *verify.Header) int {
-	if h.Kind == verify.KindUnknown {
+	if h.Seq == 0 {
 		return -1
 	}
 	return s.cfg.ShardOf(h.DID)

@@ -37,6 +37,9 @@ func (e *Endpoint) Head(ctx context.Context, opened func(), giveUp func() bool) 
 	err = e.stream(ctx, noCursor, Handler{
 		Opened: opened,
 		Frame: func(_ context.Context, h *verify.Header, _ []byte) error {
+			if h.Kind == verify.KindInfo {
+				return nil
+			}
 			head = Place{h.Seq, h.Time()}
 			return errSampled
 		},

@@ -51,6 +51,8 @@ type frameFit struct {
 type tracker struct {
 	head atp.Seq // the highest seq accepted
 	mark Mark    // of the frame at head
+	// beyond is how far messages of unknown kinds have gone on from there, in routine steps.
+	beyond atp.Seq
 	// resuming holds from a request with a cursor until the echo, or what came in its place.
 	resuming bool
 	echoed   bool // on this connection
@@ -80,7 +82,7 @@ type Mark uint64
 func markOf(h *verify.Header) Mark { return Mark(xxhash.Sum64(h.DID)<<8 | uint64(h.Kind)<<1 | 1) }
 
 func (t *tracker) see(h *verify.Header, now time.Time) frameFit {
-	v := frameFit{use: true}
+	v, last := frameFit{use: true}, max(t.head, t.beyond)
 	if t.resuming {
 		t.replayAt = clock.Steady(now)
 	}
@@ -101,13 +103,13 @@ func (t *tracker) see(h *verify.Header, now time.Time) frameFit {
 		}
 		t.leapt = false
 		return frameFit{use: h.Seq < t.head}
-	case h.Seq > t.head+t.greatestStep() && t.head > 0:
+	case h.Seq > last+t.greatestStep() && t.head > 0:
 		v.loss = fmt.Sprintf("seq jumped from %d to %d", t.head, h.Seq)
 		if !t.leapt {
 			t.leapt = true
 			return v
 		}
-	case h.Seq > t.head+maxReplayGap && !t.replayAt.IsZero() && t.head < timeSeqs:
+	case t.skipsInReplay(last, h.Seq):
 		v.loss = fmt.Sprintf("the replay jumped from seq %d to %d", t.head, h.Seq)
 	}
 	t.noteAge(h)
@@ -119,6 +121,17 @@ func (t *tracker) see(h *verify.Header, now time.Time) frameFit {
 		}
 	}
 	return v
+}
+
+// pass takes a message of an unknown kind. It may account for a step between two frames, but shows no loss by itself.
+func (t *tracker) pass(seq atp.Seq) {
+	if last := max(t.head, t.beyond); !t.resuming && seq > last && seq <= last+t.greatestStep() && !t.skipsInReplay(last, seq) {
+		t.beyond = seq
+	}
+}
+
+func (t *tracker) skipsInReplay(last, seq atp.Seq) bool {
+	return seq > last+maxReplayGap && !t.replayAt.IsZero() && t.head < timeSeqs
 }
 
 func (t *tracker) greatestStep() atp.Seq {

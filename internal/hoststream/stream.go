@@ -232,8 +232,8 @@ func (st *stream) tick(awaitsEcho bool) error {
 }
 
 func (st *stream) frame(ctx context.Context, h *verify.Header, data []byte) error {
-	if h.Seq == 0 || h.Kind == verify.KindUnknown {
-		if h.Seq == 0 && h.Kind != verify.KindInfo {
+	if h.Seq == 0 {
+		if h.Kind != verify.KindInfo {
 			st.sweep(ctx)
 		}
 		return st.allowance.skip(ctx, len(data))

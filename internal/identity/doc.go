@@ -22,7 +22,7 @@ import (
 const pdsType = "AtprotoPersonalDataServer"
 
 // Doc is what a mirror needs of a DID document. A key, host or handle that is
-// absent or unusable is empty.
+// absent or unusable is empty. A key of another kind is kept, though it verifies nothing.
 type Doc struct {
 	Key    verify.Key
 	Host   string // in the form of hosts.Name

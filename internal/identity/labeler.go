@@ -22,6 +22,9 @@ func (r *Resolver) Labeler(ctx context.Context, did string) (key verify.Key, hos
 	if key == "" || host == "" {
 		return "", "", fmt.Errorf("%s is no labeler: its document lacks the key #atproto_label or the service #atproto_labeler", did)
 	}
+	if key.Unsupported() {
+		return "", "", fmt.Errorf("the labels of %s cannot be checked: %w", did, key.Err())
+	}
 	return key, host, nil
 }
 

@@ -113,5 +113,8 @@ func (l exportLine) gives(state Doc) bool {
 	if state.Handle == "" {
 		op.Handle = ""
 	}
+	if state.Key == "" && op.Key.Unsupported() {
+		op.Key = "" // A state from before version.Seventh cannot hold it.
+	}
 	return op == state || state.Gone && op.Key == "" && op.Host == ""
 }

@@ -61,7 +61,7 @@ func appendCommit(dst []byte, rev atp.Rev, op *atp.Op) []byte {
 	dst = feed.AppendString(append(dst, `","collection":`...), collection)
 	dst = feed.AppendString(append(dst, `,"rkey":`...), rkey)
 	if op.Action != atp.Delete {
-		dst = feed.AppendRecord(dst, `,"record`, op.Record)
+		dst = feed.AppendRefused(feed.AppendRecord(dst, `,"record`, op.Record), op)
 		dst, _ = op.CID.AppendText(append(dst, `,"cid":"`...))
 		dst = append(dst, '"')
 	}

@@ -22,6 +22,9 @@ const (
 )
 
 var (
+	// ErrIncomplete refuses an export that would not verify.
+	ErrIncomplete = errors.New("the mirror has refused the content of one of this repo's records, so only its host can export it")
+
 	errRecalled = errors.New("an erasure needs the export's view of the store")
 	errMovedOn  = errors.New("the repo has changed, and an erasure has taken the old revision away")
 )
@@ -124,6 +127,8 @@ func (q *Service) writeExport(ctx context.Context, s int, did string, commit *st
 		return q.readCopy(v, did, func(s *actor.State) error {
 			if s.Filters != actor.Only(header.FilterChange.Filter) {
 				return ErrNotFetched
+			} else if s.RefusedRecords > 0 {
+				return ErrIncomplete
 			} else if *commit = cmp.Or(*commit, s.Commit); *commit != s.Commit {
 				return errMovedOn
 			}

@@ -45,6 +45,9 @@ type Progress struct {
 	Counts
 	Records int64 `json:"records"`
 	Kept    Kept  `json:"kept"`
+	// Refused counts the records that have only their CID, and UnsupportedKeys the active repos whose commits cannot be checked.
+	Refused         int64 `json:"refused_records,omitempty"`
+	UnsupportedKeys int64 `json:"unsupported_keys,omitempty"`
 	// Hosts has the counts of the hosts that were asked for.
 	Hosts map[string]Counts `json:"hosts,omitempty"`
 }
@@ -79,6 +82,7 @@ func (q *Service) Progress(ctx context.Context, hosts ...string) (Progress, erro
 	for _, s := range shards {
 		p.add(s.Header.Repos, s.Scrub.Whole)
 		p.Records += s.Header.Records - s.Header.Unkept
+		p.Refused, p.UnsupportedKeys = p.Refused+s.Header.Refused, p.UnsupportedKeys+s.Header.UnsupportedKeys
 		for i, host := range hosts {
 			c := p.Hosts[host]
 			c.add(s.Hosts[i], s.Scrub.Whole)

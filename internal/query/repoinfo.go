@@ -33,6 +33,8 @@ type RepoInfo struct {
 	Root    atp.CID `json:"root,omitzero"`
 	Loaded  bool    `json:"loaded"`
 	Records int64   `json:"records"`
+	// Refused counts those of them that have only their CID.
+	Refused int64 `json:"refused,omitempty"`
 
 	Active bool   `json:"active"`
 	Status string `json:"status,omitempty"`
@@ -86,7 +88,7 @@ func readRepo(v store.View, did string) (RepoInfo, error) {
 
 func describeRepo(did string, s *actor.State) RepoInfo {
 	info := RepoInfo{
-		DID: did, Rev: s.Rev, Root: s.Root, Loaded: s.Loaded(), Records: s.Records - s.Unkept, Active: s.Active(), Status: s.Status,
+		DID: did, Rev: s.Rev, Root: s.Root, Loaded: s.Loaded(), Records: s.Records - s.Unkept, Refused: s.RefusedRecords, Active: s.Active(), Status: s.Status,
 		Handle: s.Handle, Host: s.Host, Why: s.Problem, Buffered: s.Inbox, VerifiedAt: s.VerifiedAt.Std(),
 	}
 	if s.Loaded() {

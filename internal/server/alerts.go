@@ -152,6 +152,11 @@ var rules = []struct {
 			raise(s.Repos.Parked > 0, "%d repos wait because an app failed on them or their copy is damaged", s.Repos.Parked)
 		}
 	}},
+	{"KeysUnsupported", Warning, func(s *Status, raise raiser) {
+		if r := s.Repos; r != nil {
+			raise(r.UnsupportedKeys > 0, "%d repos have a kind of signing key that is not supported, so their commits cannot be taken", r.UnsupportedKeys)
+		}
+	}},
 	{"AppInexact", Warning, func(s *Status, raise raiser) {
 		for _, a := range s.apps {
 			raise(a.Inexact > 0, "reads of version %d of app %s fail while %d shards build it again, since a repo was deleted, hidden or resynced while damaged", a.Version, a.Name, a.Inexact)

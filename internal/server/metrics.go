@@ -92,6 +92,8 @@ func (out metricSink) cluster(s *Status) {
 	out.gauge("cluster_balanced", "Whether every shard has all its replicas and leads are spread.", one(s.Balanced))
 	if r := s.Repos; r != nil {
 		out.gauge("cluster_records", "Records held.", float64(r.Records))
+		out.gauge("cluster_refused_records", "Records of which only the CID is held, as they are too large.", float64(r.Refused))
+		out.gauge("cluster_unsupported_keys", "Active repos whose kind of signing key is not supported.", float64(r.UnsupportedKeys))
 		for state, n := range map[string]int64{
 			"pending": r.Pending, "failing": r.Failing, "synchronized": r.Synchronized, "behind": r.Behind, "parked": r.Parked, "inactive": r.Inactive,
 		} {

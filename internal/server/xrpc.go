@@ -111,10 +111,12 @@ type record struct {
 	// CBOR holds a record that has no JSON form. Its value is then empty, so that
 	// one such record does not make a client refuse the page.
 	CBOR []byte `json:"value_cbor,omitempty"`
+	// Refused is set in a listing for a record that has neither.
+	Refused bool `json:"refused,omitempty"`
 }
 
 func newRecord(did string, e atp.Entry) record {
-	rec := record{URI: "at://" + did + "/" + e.Path, CID: e.CID}
+	rec := record{URI: "at://" + did + "/" + e.Path, CID: e.CID, Refused: e.Refused()}
 	var err error
 	if rec.Value, err = e.Record.AppendJSON(nil); err != nil {
 		rec.Value, rec.CBOR = json.RawMessage("{}"), e.Record
@@ -138,6 +140,8 @@ func (s *Server) getRecord(r *http.Request) (any, error) {
 	}
 	if cid := entry.CID; cid.IsZero() || q.Get("cid") != "" && q.Get("cid") != cid.String() {
 		return nil, refuse("RecordNotFound", "there is no such record")
+	} else if entry.Refused() {
+		return nil, refuse("RecordRefused", "the record "+cid.String()+" is over 1 MiB, or its hash is not SHA-256, so the mirror does not keep its content")
 	}
 	return newRecord(ref.DID, entry), nil
 }

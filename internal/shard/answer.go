@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/verify"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // headBytes of an export hold its commit, if the host sends that first, as nearly all do.
@@ -24,7 +25,7 @@ func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (actor
 	if a.Log, a.LogFailed = l.readLog(ctx, r.DID, urgent); len(a.Log) > 0 {
 		a.Identity = a.Log[len(a.Log)-1].Identity
 	} else if doc, err := l.env.Resolver.Resolve(ctx, r.DID, urgent); err == nil || errors.Is(err, identity.ErrNotFound) {
-		a.Identity = actor.Identity(doc)
+		a.Identity = l.identityOf(doc)
 	} else {
 		return a, err
 	}
@@ -38,6 +39,14 @@ func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (actor
 	}
 	a.Deleted = r.Loaded() && (a.Host == "" || r.Host == "") && !a.Gone && l.jobs.RelaysKnowOfDeletion(ctx, r.DID, &r.State)
 	return a, nil
+}
+
+// identityOf takes a key of an unsupported kind for none while the cluster's version cannot store it.
+func (l *Leader) identityOf(doc identity.Doc) actor.Identity {
+	if doc.Key.Unsupported() && l.log.Version() < version.Seventh {
+		doc.Key = ""
+	}
+	return actor.Identity(doc)
 }
 
 func (l *Leader) searchExport(ctx context.Context, did string, op actor.Operation) actor.ExportWord {
@@ -64,7 +73,7 @@ func (l *Leader) readLog(ctx context.Context, did string, urgent bool) (log []ac
 		return nil, true
 	}
 	for _, op := range ops {
-		log = append(log, actor.Operation{Identity: actor.Identity(op.Doc), Made: max(actor.At(op.Made), 0), Nullified: op.Nullified})
+		log = append(log, actor.Operation{Identity: l.identityOf(op.Doc), Made: max(actor.At(op.Made), 0), Nullified: op.Nullified})
 	}
 	return log, false
 }

@@ -16,16 +16,20 @@ func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
 	if err := r.l.log.Wait(r.l.ctx, r.barrier); err != nil {
 		return err
 	}
+	ops, err := r.withRefusedOld(v.Ops)
+	if err != nil {
+		return err
+	}
 	r.needID()
 	c := change.Describe(app.Commit, r.DID, &r.State)
 	c.Rev, c.Root = v.Commit.Rev, v.Commit.Data
-	return r.apply(c, v.Ops, change.Followers(&r.State), func(p *change.Prepared, w actor.World) {
+	return r.apply(c, ops, change.Followers(&r.State), func(p *change.Prepared, w actor.World) {
 		if !r.Loaded() {
 			r.BeganCopy(r.l.log.NewID())
 			r.Filtered(p.Filters())
 		}
 		p.Arrived = arrived
-		r.Added(p.PutOps(r.Copy, v.Ops))
+		r.Added(p.PutOps(r.Copy, ops))
 		r.Applied(w, v.Commit)
 	})
 }
@@ -80,6 +84,9 @@ func (r *repo) apply(c app.Change, ops []atp.Op, wants func(app uint32) bool, up
 		}
 		if err == nil {
 			err = p.RunApps(&r.State, &r.pending, c, withOld, wants)
+		}
+		if err == nil {
+			err = p.CheckOps(ops)
 		}
 		if err == nil {
 			err = r.publish(p, update)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -109,7 +110,7 @@ func (l *Leader) takeExport(ctx context.Context, entries []Exported) error {
 	}
 	take := func(i int, r *actor.Repo) {
 		e := entries[i]
-		id := actor.Identity{Key: verify.Key(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone}
+		id := l.identityOf(identity.Doc{Key: verify.Key(e.Key), Host: e.Host, Handle: e.Handle, Gone: e.Gone})
 		r.Exported(l.world(), actor.Entry{Identity: id, Seq: e.Seq, Repeated: e.Repeated, Made: e.Made})
 	}
 	if !l.world().AwaitsExport() {

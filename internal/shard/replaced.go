@@ -73,6 +73,22 @@ func (r *repo) holdOld(ops []atp.Op) (held []atp.Op, cost int64, _ error) {
 	return held, cost, nil
 }
 
+// withRefusedOld gives the ops that replace refused records their stand-ins, so that those can be counted.
+func (r *repo) withRefusedOld(ops []atp.Op) (marked []atp.Op, err error) {
+	if r.RefusedRecords == 0 {
+		return ops, nil
+	}
+	r.forgetApplied()
+	err = r.readingOld(ops)(func(op atp.Op) error {
+		if !op.Old.StandsFor(op.Prev) {
+			op.Old = nil
+		}
+		marked = append(marked, op)
+		return nil
+	})
+	return marked, err
+}
+
 // readingOld holds one old record at a time.
 func (r *repo) readingOld(ops []atp.Op) change.Ops {
 	return func(fn func(atp.Op) error) error {

@@ -79,6 +79,9 @@ type Header struct {
 	// Counted is set in a partial mirror once every repo's state is Counted. Unkept is their sum.
 	Counted bool  `cbor:"31,keyasint,omitempty"`
 	Unkept  int64 `cbor:"32,keyasint,omitempty"`
+	// Refused sums the repos' refused records, and UnsupportedKeys counts those that are [actor.State.Uncheckable]. Both are from version.Seventh.
+	Refused         int64 `cbor:"271,keyasint,omitempty"`
+	UnsupportedKeys int64 `cbor:"272,keyasint,omitempty"`
 	// Erasures counts the erasures that have left nothing in the shard's rows.
 	Erasures uint32 `cbor:"81,keyasint,omitempty"`
 	// Every consumer has had the change log acked up to GraceTo for GraceFor, over all leads. Both are from version.Sixth.
@@ -246,6 +249,8 @@ func (v View) ids(tag byte) (ids []uint64, err error) {
 func (h *Header) Count(old, now *actor.State) {
 	h.Records += now.Records - old.Records
 	h.Unkept += now.Unkept - old.Unkept
+	h.Refused += now.RefusedRecords - old.RefusedRecords
+	h.UnsupportedKeys += countIf(now.Uncheckable()) - countIf(old.Uncheckable())
 	if lacks := now.Lacks(); lacks && !old.Lacks() {
 		h.FilterChange.Lacking++
 	} else if !lacks && old.Lacks() {

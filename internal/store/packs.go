@@ -15,11 +15,18 @@ import (
 // stored as a zero and its CID, so that the tree can still be checked.
 //
 // A codec may be zero too. If such a record could itself be taken for a CID, it follows escapedZero, which is no codec.
-const escapedZero = 0x80
+//
+// From version.Seventh, a refused record is refusedMark and its CID, and one that is not mirrored and whose hash is not SHA-256 is otherHashMark and its CID.
+const escapedZero, refusedMark, otherHashMark = 0x80, 0x81, 0x82
 
 func isCID(b []byte) bool { return len(b) == len(atp.CID{}) && atp.CID(b).Valid() }
 
 func needsEscape(e atp.Entry) bool { return e.CID.Codec() == 0 && isCID(e.Record) }
+
+// NeedsSeventh reports whether a record can be stored only from version.Seventh.
+func NeedsSeventh(e atp.Entry) bool {
+	return e.Refused() || e.Record == nil && !e.CID.IsZero() && !e.CID.Valid()
+}
 
 // Unescaped is the other reading of an entry that has only a CID: before there was an escape, those bytes
 // may have been a record. Only a signed tree can tell which reading is right.
@@ -32,7 +39,7 @@ func Unescaped(e atp.Entry) atp.Entry {
 }
 
 func storedLen(e atp.Entry) int {
-	if e.Record == nil {
+	if len(e.Record) == 0 {
 		return 1 + len(e.CID)
 	}
 	return 1 + len(e.Record)
@@ -40,6 +47,10 @@ func storedLen(e atp.Entry) int {
 
 func appendStored(dst []byte, e atp.Entry) []byte {
 	switch {
+	case e.Refused():
+		return append(append(dst, refusedMark), e.CID[:]...)
+	case e.Record == nil && !e.CID.Valid():
+		return append(append(dst, otherHashMark), e.CID[:]...)
 	case e.Record == nil:
 		return append(append(dst, 0), e.CID[:]...)
 	case needsEscape(e):
@@ -50,21 +61,21 @@ func appendStored(dst []byte, e atp.Entry) []byte {
 
 // storedOf reads a stored form, which is never empty. The record is nil if only its CID is kept.
 func storedOf(r kv.Row) Stored {
-	s := Stored{r.Key, r.Value[0], r.Value[1:]}
-	if s.Codec == escapedZero {
+	s := Stored{Path: r.Key, Codec: r.Value[0], Record: r.Value[1:]}
+	switch sized := len(s.Record) == len(atp.CID{}); {
+	case s.Codec == escapedZero:
 		s.Codec = 0
-	} else if s.Codec == 0 && isCID(s.Record) {
-		s.Record = nil
+	case s.Codec == refusedMark && sized:
+		s.Record, s.cid = atp.Record{}, (*atp.CID)(s.Record)
+	case s.Codec == otherHashMark && sized, s.Codec == 0 && isCID(s.Record):
+		s.Record, s.cid = nil, (*atp.CID)(s.Record)
 	}
 	return s
 }
 
 func entryOf(r kv.Row) atp.Entry {
 	s := storedOf(r)
-	if s.Record == nil {
-		return atp.Entry{Path: string(r.Key), CID: atp.CID(r.Value[1:])}
-	}
-	return atp.Entry{Path: string(r.Key), CID: atp.SumCID(s.Codec, s.Record), Record: s.Record}
+	return atp.Entry{Path: string(r.Key), CID: s.CID(), Record: s.Record}
 }
 
 // Packer writes a sorted run of records into a copy.

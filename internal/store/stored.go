@@ -19,6 +19,16 @@ type Stored struct {
 	Path   []byte
 	Codec  byte
 	Record atp.Record
+
+	cid *atp.CID // if the record does not give it
+}
+
+// CID computes it.
+func (s *Stored) CID() atp.CID {
+	if s.cid != nil {
+		return *s.cid
+	}
+	return atp.SumCID(s.Codec, s.Record)
 }
 
 // Copies reads many repos for a reader that passes their records on. It keeps its

@@ -100,3 +100,10 @@ func (v View) EachTally(fn func(host []byte, t Tally, repos int64)) error {
 		return nil
 	})
 }
+
+func countIf(is bool) int64 {
+	if is {
+		return 1
+	}
+	return 0
+}

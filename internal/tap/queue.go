@@ -392,6 +392,9 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 			}
 			if r.state == sent && (r.client.gone || r.sentAt.Before(deadline)) {
 				if !r.client.gone || r.since.Before(deadline) { // It may be what ends each connection.
+					if r.late {
+						r.simplify()
+					}
 					late, r.late = r.did, true
 				}
 				due = append(due, r)

@@ -172,7 +172,7 @@ func TestEventsHaveTapsShape(t *testing.T) {
 	require.Equal(t, []string{
 		fmt.Sprintf(identity, true, "active"),
 		fmt.Sprintf(record, false, '3', `"rkey":"a","action":"create","cid":"`+post.CID.String()+`","record":{"n":1}`),
-		fmt.Sprintf(record, true, '4', `"rkey":"b","action":"update","cid":"`+float.CID.String()+`"`),
+		fmt.Sprintf(record, true, '4', `"rkey":"b","action":"update","cid":"`+float.CID.String()+`","record_cbor":"oWFu+z/4AAAAAAAA","record":{"n":1.5}`),
 		fmt.Sprintf(record, false, '5', `"rkey":"a","action":"delete"`),
 		fmt.Sprintf(identity, false, "deactivated"),
 		fmt.Sprintf(identity, false, "deleted"),

@@ -167,11 +167,7 @@ func appendOp(b []byte, op *atp.Op) []byte {
 		return append(b, `"}}`...)
 	}
 	b, _ = op.CID.AppendText(append(b, `","cid":"`...))
-	b = append(b, '"')
-	if with, err := op.Record.AppendJSON(append(b, `,"record":`...)); err == nil {
-		b = with
-	}
-	return append(b, "}}"...)
+	return append(appendRecord(append(b, '"'), op), "}}"...)
 }
 
 func (r *renderer) open(slot uint64) []byte {

@@ -41,6 +41,9 @@ func splitCommit(block []byte) (f commitFields, err error) {
 	f.prev = (*atp.CID)(in.LinkOrNull())
 	in.Expect("\x67version\x03")
 	if err := in.End(); err != nil {
+		if version, ok := atp.Record(block).Int("version"); ok && version != 3 {
+			return f, flaw.Malformed("version %d of the repo format is not supported", version)
+		}
 		return f, flaw.Malformed("not a version 3 commit: %w", err)
 	}
 	f.beforeSig = block[1:sigStart]

@@ -39,6 +39,8 @@ var (
 	ErrLimit = flaw.ErrLimit
 	// ErrSignature means that the key did not sign the commit.
 	ErrSignature = errors.New("signature does not match the key")
+	// ErrKeyKind is what Key.Err says of a key that can check no signature.
+	ErrKeyKind = errors.New("this kind of signing key is not supported")
 	// ErrDisk means that an export's temporary file failed, which says nothing about the input.
 	ErrDisk = spool.ErrDisk
 )

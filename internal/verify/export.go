@@ -35,12 +35,13 @@ type Spool struct {
 // Export is a set of blocks from one or more CARs, in which to look for a repo.
 // It is not safe for concurrent use, and a walk's callbacks must not use it.
 type Export struct {
-	// Fallback, if set, is asked for a record whose block is absent, and returns it or nil.
-	// The result is checked against cid and copied. Once it has given a record it must go on doing so.
-	Fallback func(path string, cid atp.CID) []byte
+	// Fallback, if set, is asked for a record whose block is absent, and returns what it has at that path.
+	// The result is checked against the tree and copied. Once it has given a record it must go on doing so.
+	Fallback func(path string) atp.Entry
 
 	limits Spool
 	blocks spool.Set
+	read   int64
 	walk   *walk // nil until needed
 }
 
@@ -63,6 +64,7 @@ func (x *Export) Add(r io.Reader) (root atp.CID, err error) {
 	buf := readBuffers.Get().(*readBuffer)
 	defer readBuffers.Put(buf)
 	blocks := car.FromStream(r, buf[:])
+	defer func() { x.read += blocks.Offset() }()
 	root, err = blocks.Root()
 	for err == nil {
 		var b car.Block
@@ -103,7 +105,7 @@ func (x *Export) Block(cid atp.CID) ([]byte, error) {
 
 // Walk checks the tree under root, a Commit's Data, and calls fn for each record in path order.
 // The entries are the repo only if Walk returns nil: a hole gives ErrIncomplete when it is reached.
-// An error from fn ends the walk and is returned as it is.
+// A record that is too large, or whose hash we cannot check, comes as refused. An error from fn ends the walk and is returned as it is.
 //
 // Paths may be kept. Records are valid until Close if InMemory, and otherwise until fn returns.
 // Walking the same root again costs almost nothing if InMemory.
@@ -160,6 +162,9 @@ func (x *Export) InMemory() bool { return x.blocks.InMemory() }
 
 // Size returns the bytes of blocks and CIDs held.
 func (x *Export) Size() int64 { return x.blocks.Size() }
+
+// BytesRead returns the size of all that Add has read, whether or not it is held.
+func (x *Export) BytesRead() int64 { return x.read }
 
 // Close empties the export. Other exports then reuse the memory that its records were in.
 func (x *Export) Close() error {

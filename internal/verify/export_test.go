@@ -165,18 +165,18 @@ func TestFallbackIsCheckedAndCompleteDoesNotRepeatWork(t *testing.T) {
 		all = append(all, e.CID)
 	}
 	x := open(t, verify.Spool{}, r.Export(all...))
-	x.Fallback = func(string, atp.CID) []byte { return []byte{0xa0} }
+	x.Fallback = func(string) atp.Entry { return atp.Entry{Record: []byte{0xa0}} }
 	_, err := collect(x, r.Head().Data)
 	require.ErrorIs(t, err, verify.ErrIncomplete)
 
 	asked, last := 0, notePath(2*1999)
 	var reused []byte
-	x.Fallback = func(path string, _ atp.CID) []byte {
+	x.Fallback = func(path string) atp.Entry {
 		if asked++; path == last {
-			return nil
+			return atp.Entry{}
 		}
 		reused = append(reused[:0], own[path].Record...)
-		return reused
+		return atp.Entry{Record: reused}
 	}
 	for i := range 50 {
 		c := r.Commit(vt.Put(notePath(80*i+1), i))
@@ -227,7 +227,8 @@ func TestExportLimits(t *testing.T) {
 	require.ErrorIs(t, err, verify.ErrLimit)
 	for section, want := range map[string]error{
 		string(car.AppendBlock(nil, r.Head().CID, r.Head().Block)): verify.ErrLimit,
-		"\x04\x01\x55\x00\x00": verify.ErrMalformed,
+		"\x04\x01\x55\x00\x00": verify.ErrLimit,
+		"\x04\x02\x55\x00\x00": verify.ErrMalformed,
 		"\xff\xff\xff\x7f":     verify.ErrLimit,
 		"\x00":                 verify.ErrMalformed,
 		"\xff":                 verify.ErrMalformed,

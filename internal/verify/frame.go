@@ -13,7 +13,7 @@ type Kind uint8
 
 // The kinds of message.
 const (
-	KindUnknown Kind = iota // to be skipped; it may still have a Seq
+	KindUnknown Kind = iota // to be skipped; it may have a Seq, but need not be replayed
 	KindCommit
 	KindSync
 	KindIdentity

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
+	"encoding/binary"
+	"fmt"
 	"math/big"
 	"strings"
 
@@ -15,17 +17,21 @@ import (
 
 // Key is a public key as opaque bytes, not UTF-8. It is comparable, and its form is fixed so that
 // it can be stored: a curve byte, then X and Y. Keeping Y saves a square root for each signature.
+// A key of any other kind, and of any length, is otherKind, its multicodec and its multikey. It verifies nothing.
 // "" means none, and verifies nothing.
 type Key string
 
 const (
 	curveK256 = 1
 	curveP256 = 2
+	otherKind = 3
 
 	keyBytes        = 65
 	compressedBytes = 33
 	signatureBytes  = 64
-	maxKeyTextBytes = 128 // decoding base58 takes quadratic time
+	// Decoding base58 takes quadratic time. The longest ML-DSA key takes 3,544 characters, and no PLC operation has room for more than this.
+	maxKeyTextBytes = 8 << 10
+	minKeyBytes     = 32
 
 	uncompressedTag = 4 // starts the standard encoding of X and Y
 )
@@ -33,15 +39,46 @@ const (
 // multicodecs start a multikey.
 var multicodecs = [...]string{curveK256: "\xe7\x01", curveP256: "\x80\x24"}
 
-// ParseKey reads a multikey ("zQ3s...", "zDna...") or a did:key.
+// otherKinds names some multicodecs, for messages only.
+var otherKinds = map[uint64]string{0xed: "Ed25519", 0x1201: "P-384", 0x1205: "RSA", 0x1210: "ML-DSA-44", 0x1211: "ML-DSA-65", 0x1212: "ML-DSA-87"}
+
+// ParseKey reads a multikey ("zQ3s...", "zDna...") or a did:key. The result may be Unsupported.
 func ParseKey(s string) (Key, error) {
-	raw := decodeMultibase(strings.TrimPrefix(s, "did:key:"))
+	multikey := strings.TrimPrefix(s, "did:key:")
+	raw := decodeMultibase(multikey)
 	for curve := byte(curveK256); curve <= curveP256; curve++ {
 		if point, ok := bytes.CutPrefix(raw, []byte(multicodecs[curve])); ok && len(point) == compressedBytes {
 			return newKey(curve, point)
+		} else if ok {
+			return "", flaw.Malformed("%.80q is not a compressed point", s)
 		}
 	}
-	return "", flaw.Malformed("%.80q is not a K-256 or P-256 multikey", s)
+	// The table of multicodecs has every public key from 0x80 up, and so no bare point passes for one.
+	if _, n := binary.Uvarint(raw); n >= 2 && len(raw)-n >= minKeyBytes {
+		return Key(string(append([]byte{otherKind}, raw[:n]...)) + multikey), nil
+	}
+	return "", flaw.Malformed("%.80q is not a multikey", s)
+}
+
+// Unsupported reports whether k is of a kind whose signatures we cannot check.
+func (k Key) Unsupported() bool { return k != "" && k[0] == otherKind }
+
+// other splits a key that is Unsupported.
+func (k Key) other() (multicodec uint64, multikey string) {
+	multicodec, n := binary.Uvarint([]byte(k[1:min(len(k), 1+binary.MaxVarintLen64)]))
+	return multicodec, string(k[1+max(n, 0):])
+}
+
+// Err says why k is Unsupported, or returns nil.
+func (k Key) Err() error {
+	if !k.Unsupported() {
+		return nil
+	}
+	multicodec, _ := k.other()
+	if name := otherKinds[multicodec]; name != "" {
+		return fmt.Errorf("%w: %s", ErrKeyKind, name)
+	}
+	return fmt.Errorf("%w: multicodec %#x", ErrKeyKind, multicodec)
 }
 
 // ParseKeyEntry reads a DID document's verification method from its type and publicKeyMultibase.
@@ -107,7 +144,10 @@ func (k Key) wellFormed() bool { return len(k) == keyBytes && (k[0] == curveK256
 
 // String returns the multikey, or "" for none.
 func (k Key) String() string {
-	if !k.wellFormed() {
+	if k.Unsupported() {
+		_, multikey := k.other()
+		return multikey
+	} else if !k.wellFormed() {
 		return ""
 	}
 	raw := append([]byte(multicodecs[k[0]]), 2|k[keyBytes-1]&1)

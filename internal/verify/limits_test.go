@@ -33,9 +33,6 @@ func TestEachLimitOfACommitIsExact(t *testing.T) {
 			c := r.Commit(vt.Put(notePath(1), atp.Record(make([]byte, size))), vt.Put(notePath(3), atp.Record(bytes.Repeat([]byte{1}, verify.MaxRecordBytes))))
 			return c.Frame(1), len(vt.CAR(c.CID, c.Blocks))
 		}),
-		"record": func(r *vt.Repo, over int) []byte {
-			return r.Commit(vt.Put(notePath(1), atp.Record(make([]byte, verify.MaxRecordBytes+over)))).Frame(1)
-		},
 		"ops": func(r *vt.Repo, over int) []byte {
 			writes := make([]vt.Write, verify.MaxOps+over)
 			for i := range writes {

@@ -75,8 +75,11 @@ func readOps(encoded []byte) ([]atp.Op, error) {
 		if op.Path == "" || len(op.Path) > mst.MaxKeyBytes {
 			return nil, flaw.Malformed("op has a path of %d bytes", len(op.Path))
 		}
-		if op.Action == 0 || (op.Action == atp.Delete) != op.CID.IsZero() {
-			return nil, flaw.Malformed("op on %.80q has an unknown action, or a cid that does not suit it", op.Path)
+		if op.Action == 0 { // The set of actions is open, and the inversion shows whether the CIDs tell all.
+			op.Action = actionOf(op)
+		}
+		if (op.Action == atp.Delete) != op.CID.IsZero() {
+			return nil, flaw.Malformed("op on %.80q has a cid that does not suit its action", op.Path)
 		}
 	}
 	slices.SortStableFunc(ops, func(a, b atp.Op) int { return strings.Compare(a.Path, b.Path) })
@@ -91,19 +94,21 @@ func readOps(encoded []byte) ([]atp.Op, error) {
 		for ; i < len(ops) && ops[i].Path == op.Path; i++ {
 			op.CID = ops[i].CID
 		}
-		switch {
-		case op.CID == op.Prev:
-			continue
-		case op.CID.IsZero():
-			op.Action = atp.Delete
-		case op.Prev.IsZero():
-			op.Action = atp.Create
-		default:
-			op.Action = atp.Update
+		if op.Action = actionOf(&op); op.CID != op.Prev {
+			net = append(net, op)
 		}
-		net = append(net, op)
 	}
 	return net, nil
+}
+
+func actionOf(op *atp.Op) atp.Action {
+	switch {
+	case op.CID.IsZero():
+		return atp.Delete
+	case op.Prev.IsZero():
+		return atp.Create
+	}
+	return atp.Update
 }
 
 func readOp(in *dagcbor.Reader, op *atp.Op) {
@@ -133,7 +138,7 @@ func readOptionalCID(in *dagcbor.Reader) atp.CID {
 	if cid == nil {
 		return atp.CID{}
 	}
-	if !cid.Valid() {
+	if !cid.WellFormed() {
 		in.Fail(dagcbor.ErrType)
 	}
 	return *cid
@@ -190,7 +195,9 @@ func (p *prover) attachRecords(ops []atp.Op) error {
 		if op.Action == atp.Delete {
 			continue
 		}
-		if op.Record = p.blocks[op.CID]; op.Record == nil {
+		if op.Record = p.blocks[op.CID]; !op.CID.Valid() {
+			op.Record = atp.Record{}
+		} else if op.Record == nil {
 			return flaw.Incomplete("record %s of %.80q is missing", op.CID, op.Path)
 		}
 		if total += len(op.Record); total > MaxOpsBytes {

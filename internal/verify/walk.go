@@ -116,7 +116,11 @@ func (w *walk) Enter(cid *atp.CID, depth int) ([]byte, error) {
 		return nil, nil
 	}
 	w.nodes[depth].ref = ref
-	return w.x.blocks.Block(ref, &w.nodes[depth].buf)
+	block, err := w.x.blocks.Block(ref, &w.nodes[depth].buf)
+	if err == nil && atp.Record(block).StandsFor(*cid) {
+		return nil, flaw.Limit("tree node %s is larger than %d bytes", *cid, car.MaxBlockBytes)
+	}
+	return block, err
 }
 
 // Leave implements mst.Visitor.
@@ -159,9 +163,12 @@ func (w *walk) yield(path string, value *atp.CID) error {
 		return err
 	}
 	e := atp.Entry{Path: path, CID: *value}
-	if ref.Found() {
+	switch {
+	case ref.Found():
 		e.Record, err = w.x.blocks.Block(ref, &w.record)
-	} else {
+	case !value.Valid():
+		e.Record = atp.Record{}
+	default:
 		e.Record, err = w.borrow(e.Path, value)
 	}
 	if err != nil {
@@ -196,9 +203,10 @@ func (w *walk) path(key []byte) string {
 // borrow asks Fallback for a record. A wrong answer leaves the hole as it was.
 func (w *walk) borrow(path string, cid *atp.CID) ([]byte, error) {
 	if w.x.Fallback != nil {
-		if b := (car.Block{CID: cid, Data: w.x.Fallback(path, *cid)}); b.Data != nil && b.Check() == nil {
-			w.borrowed += int64(len(b.Data))
-			return bytes.Clone(b.Data), nil
+		own := w.x.Fallback(path)
+		if own.Refused() && own.CID == *cid || own.Record != nil && atp.SumCID(cid.Codec(), own.Record) == *cid {
+			w.borrowed += int64(len(own.Record))
+			return bytes.Clone(own.Record), nil
 		}
 	}
 	return nil, flaw.Incomplete("record %s of %.80q is missing", *cid, path)

@@ -13,7 +13,7 @@ import (
 // path order. The commit comes first, then records and rebuilt nodes, children before parents.
 //
 // Each CID must have been computed from its record, as the store's are. The root is written only
-// if they give the commit's tree, so output that ends in an error never verifies.
+// if they give the commit's tree, so output that ends in an error never verifies. A refused record leaves a hole.
 func WriteExport(w io.Writer, commitBlock []byte, entries iter.Seq2[atp.Entry, error]) error {
 	const flushBytes = 64 << 10
 	commit, err := ParseCommit(commitBlock)
@@ -33,7 +33,10 @@ func WriteExport(w io.Writer, commitBlock []byte, entries iter.Seq2[atp.Entry, e
 		if err != nil {
 			return err
 		}
-		if out = car.AppendBlock(out, e.CID, e.Record); len(out) >= flushBytes {
+		if !e.Refused() {
+			out = car.AppendBlock(out, e.CID, e.Record)
+		}
+		if len(out) >= flushBytes {
 			if _, err := w.Write(out); err != nil {
 				return err
 			}

@@ -9,6 +9,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+
+	"github.com/x448/float16"
 )
 
 // Major is an item's type.
@@ -26,11 +28,18 @@ const (
 	Simple
 )
 
-// The only items of type Simple that the data model allows.
+// The items of type Simple, floats aside, that the data model allows.
 const (
 	False = 0xf4
 	True  = 0xf5
 	Null  = 0xf6
+)
+
+// The heads of floats.
+const (
+	float16Head = 0xf9
+	float32Head = 0xfa
+	float64Head = 0xfb
 )
 
 // LinkPrefix comes before the 36 bytes of a CID: tag 42, a byte string of 37, and a zero.
@@ -80,7 +89,7 @@ func (r *Reader) End() error {
 }
 
 // Head reads an item's type and argument. A length that it returns fits the remaining input.
-// Floats pass, as Simple, so that they can be skipped.
+// A float is Simple, with its bits as the argument.
 func (r *Reader) Head() (Major, uint64) {
 	rest := r.Rest()
 	if len(rest) == 0 {
@@ -159,6 +168,29 @@ func (r *Reader) Int() int64 {
 	}
 	r.Fail(ErrType)
 	return 0
+}
+
+// AtFloat reports whether a float is next.
+func (r *Reader) AtFloat() bool {
+	rest := r.Rest()
+	return len(rest) > 0 && rest[0] >= float16Head && rest[0] <= float64Head
+}
+
+// Float reads a float. DRISL writes 64 bits, but many encoders choose the shortest exact form.
+func (r *Reader) Float() float64 {
+	if !r.AtFloat() {
+		r.Fail(ErrType)
+		return 0
+	}
+	head := r.data[r.pos]
+	switch _, bits := r.Head(); head {
+	case float16Head:
+		return float64(float16.Frombits(uint16(bits)).Float32())
+	case float32Head:
+		return float64(math.Float32frombits(uint32(bits)))
+	default:
+		return math.Float64frombits(bits)
+	}
 }
 
 // Bool reads true or false.

@@ -172,6 +172,8 @@ func (w *worker) take(item changelog.Item) error {
 		var asJSON, asCBOR []byte = nil, op.Record
 		if withJSON, err := op.Record.AppendJSON(w.text); err == nil {
 			asJSON, asCBOR = w.keep(withJSON), nil
+		} else if op.Refused() {
+			asCBOR = nil
 		}
 		w.records.addOptional(4, asJSON)
 		w.records.addOptional(5, asCBOR)

@@ -1,14 +1,54 @@
 package change
 
 import (
+	"fmt"
+
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
-// PutOps writes ops as rows on top of a copy. It must follow the last spill.
+// storable refuses a record that some node of the cluster would misread.
+func (p *Prepared) storable(e atp.Entry) error {
+	if store.NeedsSeventh(e) && p.shard.Log.Version() < version.Seventh {
+		return fmt.Errorf("the record %.80q must be refused, which takes the cluster's version to be raised to %d", e.Path, version.Seventh)
+	}
+	return nil
+}
+
+// asKept leaves out a record of a collection that the copy does not keep.
+func (p *Prepared) asKept(e atp.Entry) atp.Entry {
+	if !p.Keeps(e.Path) {
+		e.Record = nil
+	}
+	return e
+}
+
+// CheckOps must pass the ops that are to go to PutOps, after the apps have had them. It hashes their records
+// once more, so that one which an app or bad memory has changed since it was verified gets no sound checksum.
+func (p *Prepared) CheckOps(ops []atp.Op) error {
+	for i := range ops {
+		e := p.asKept(atp.Entry{Path: ops[i].Path, CID: ops[i].CID, Record: ops[i].Record})
+		if len(e.Record) > 0 && atp.SumCID(e.CID.Codec(), e.Record) != e.CID {
+			return fmt.Errorf("the record %.80q has changed in memory since it was verified; an app must not write to an op's bytes", e.Path)
+		} else if err := p.storable(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func countRefused(record atp.Record, cid atp.CID) int64 {
+	if record.StandsFor(cid) {
+		return 1
+	}
+	return 0
+}
+
+// PutOps writes ops as rows on top of a copy. It must follow the last spill. An op must have its old record if that was refused.
 func (p *Prepared) PutOps(copyID uint64, ops []atp.Op) (added actor.Counts) {
 	p.rows = ops
 	clusterVersion := p.shard.Log.Version()
@@ -17,6 +57,7 @@ func (p *Prepared) PutOps(copyID uint64, ops []atp.Op) (added actor.Counts) {
 		if !kept {
 			op.Record = nil
 		}
+		added.Refused += countRefused(op.Record, op.CID) - countRefused(op.Old, op.Prev)
 		p.Writes.PutOp(copyID, op, clusterVersion)
 		switch op.Action {
 		case atp.Create:
@@ -33,10 +74,11 @@ func (p *Prepared) Pack(copyID uint64, walk func(func(atp.Entry) error) error) (
 	packer := store.NewPacker(copyID, p.shard.Log.Version())
 	defer packer.Close()
 	err = walk(func(e atp.Entry) error {
-		kept := p.Keeps(e.Path)
-		packed = packed.Plus(1, kept)
-		if !kept {
-			e.Record = nil
+		e = p.asKept(e)
+		packed = packed.Plus(1, e.Record != nil || p.Keeps(e.Path))
+		packed.Refused += countRefused(e.Record, e.CID)
+		if err := p.storable(e); err != nil {
+			return err
 		}
 		packer.Add(p.Writes, e)
 		if err := pace.Breathe(p.ctx, int(packed.Records)); err != nil {

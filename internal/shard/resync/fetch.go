@@ -50,7 +50,7 @@ func (j *Job) fetch(state *actor.State) func(*actor.Repo) {
 	x := verify.NewExport(s.Spool)
 	defer x.Close()
 	err := verify.ErrIncomplete
-	if state.Records >= sinceRecords && !state.Forced && !state.Damaged && s.IsWhole(state) {
+	if (state.Records >= sinceRecords || state.RefusedRecords > 0) && !state.Forced && !state.Damaged && s.IsWhole(state) {
 		err = j.fetchFrom(x, state.Rev, state)
 	}
 	if (errors.Is(err, verify.ErrIncomplete) || refusesSince(err)) && j.ctx.Err() == nil {
@@ -120,6 +120,7 @@ func (j *Job) fetchFrom(x *verify.Export, since atp.Rev, state *actor.State) err
 	// A host may ignore since. Then its reply is whole, and needs nothing of ours.
 	if err = j.land(x, head); since != 0 && errors.Is(err, verify.ErrIncomplete) {
 		if err = j.addOwn(x); err == nil {
+			j.borrowFrom(x, state) // for the refused records, which have no blocks
 			err = j.land(x, head)
 		}
 	}
@@ -200,12 +201,12 @@ func (j *Job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 	if err != nil {
 		return verify.Commit{}, err
 	}
-	before, began := x.Size(), time.Now()
+	before, began := x.BytesRead(), time.Now()
 	j.received = true
 	root, err := x.Add(j.shard.Pacer.Download(j.ctx, j.class, body))
 	j.sending += time.Since(began)
-	j.sent += x.Size() - before
-	j.shard.Stats.FetchedBytes.Add(x.Size() - before)
+	j.sent += x.BytesRead() - before
+	j.shard.Stats.FetchedBytes.Add(x.BytesRead() - before)
 	if body.Close(); errors.Is(err, verify.ErrMalformed) {
 		return verify.Commit{}, fmt.Errorf("%w: the reply is garbled: %v", verify.ErrIncomplete, err) //nolint:errorlint // It says nothing of the repo.
 	} else if err != nil {

@@ -119,6 +119,7 @@ const (
 	resolve
 	vet
 	check
+	findKey
 	fetch
 )
 
@@ -179,6 +180,8 @@ func (j *Job) next(r *actor.Repo) step {
 		return vet
 	case request == actor.AskHost:
 		return check
+	case r.LacksUsableKey():
+		return findKey
 	}
 	j.attempt = r.BeginFetch()
 	if r.Inbox > 0 {
@@ -196,6 +199,8 @@ func (j *Job) Do() func(*actor.Repo) {
 		return j.vet(&j.state)
 	case check:
 		return j.check(&j.state)
+	case findKey:
+		return j.findKey()
 	default:
 		return j.fetch(&j.state)
 	}
@@ -208,6 +213,16 @@ func (j *Job) resolve() func(*actor.Repo) {
 			r.CheckFailed(w, err)
 		} else if err != nil {
 			r.FetchFailed(w, err, true)
+		}
+	}
+}
+
+// findKey looks for a usable key once more, since nothing need announce one.
+func (j *Job) findKey() func(*actor.Repo) {
+	_ = j.shard.Refresh(j.ctx, j.did, false) // After a failure the held identity stands.
+	return func(r *actor.Repo) {
+		if r.LacksUsableKey() && r.NeedsFetch() {
+			r.AwaitUsableKey(j.shard.World())
 		}
 	}
 }

@@ -61,9 +61,9 @@ func (j *Job) mend(x *verify.Export, head verify.Commit, state *actor.State, tor
 
 // borrowFrom lets x fill its holes from our own copy.
 func (j *Job) borrowFrom(x *verify.Export, state *actor.State) {
-	x.Fallback = func(path string, _ atp.CID) []byte {
+	x.Fallback = func(path string) atp.Entry {
 		own, _ := j.shard.View.Record(state.Copy, path, nil) // Whatever comes back is hashed.
-		return own.Record
+		return own
 	}
 }
 

@@ -66,6 +66,9 @@ func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 			if err := p.RunApps(base, nil, c, ops, change.Followers(base)); err != nil {
 				return nil, err
 			}
+			if err := p.CheckOps(small); err != nil {
+				return nil, err
+			}
 			added := p.PutOps(copyID, small)
 			if base.Loaded() && copyID != base.Copy {
 				err = p.DeleteCopy(base)

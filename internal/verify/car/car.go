@@ -3,6 +3,7 @@
 package car
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -12,7 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/verify/flaw"
 )
 
-// MaxBlockBytes bounds a record, a tree node, a commit and the header.
+// MaxBlockBytes bounds the header, and the blocks that are kept. A larger one is only hashed, as it passes.
 const MaxBlockBytes = 1 << 20
 
 const cidBytes = len(atp.CID{})
@@ -20,12 +21,17 @@ const cidBytes = len(atp.CID{})
 // Block is a block and the CID that the file claims for it.
 type Block struct {
 	CID  *atp.CID
-	Data []byte
+	Data []byte // empty if the block is too large
+
+	passed *atp.CID // what a block that is too large hashes to
 }
+
+// TooLarge reports whether the block has over MaxBlockBytes.
+func (b Block) TooLarge() bool { return b.passed != nil }
 
 // Check returns an error unless the block hashes to its CID.
 func (b Block) Check() error {
-	if atp.SumCID(b.CID.Codec(), b.Data) != *b.CID {
+	if b.TooLarge() && *b.passed != *b.CID || !b.TooLarge() && atp.SumCID(b.CID.Codec(), b.Data) != *b.CID {
 		return flaw.Malformed("block %s does not match its hash", *b.CID)
 	}
 	return nil
@@ -48,7 +54,7 @@ func FromStream(stream io.Reader, buf []byte) Reader { return Reader{stream: str
 
 // Root reads the header and returns its first root.
 func (r *Reader) Root() (atp.CID, error) {
-	header, err := r.section()
+	header, _, err := r.section(MaxBlockBytes)
 	if errors.Is(err, io.EOF) {
 		return atp.CID{}, flaw.Incomplete("CAR is empty")
 	} else if err != nil {
@@ -72,46 +78,88 @@ func (r *Reader) Root() (atp.CID, error) {
 	return *root, nil
 }
 
+// Offset returns how many bytes have been read.
+func (r *Reader) Offset() int64 { return r.offset }
+
 // Next returns the next block, unchecked, or io.EOF at a clean end. It reads no further than maxOffset.
+// It passes over blocks whose CIDs are of a kind that we cannot check.
 func (r *Reader) Next(maxOffset int64) (Block, error) {
-	section, err := r.section()
-	switch {
-	case err != nil:
-		return Block{}, err
-	case r.offset > maxOffset:
-		return Block{}, flaw.Limit("CAR is longer than %d bytes", maxOffset)
-	case len(section) < cidBytes || !(*atp.CID)(section).Valid():
-		return Block{}, flaw.Malformed("CAR section ending at byte %d lacks a version 1 SHA-256 CID", r.offset)
+	for {
+		start, more, err := r.section(maxOffset)
+		switch checkable := len(start) >= cidBytes && (*atp.CID)(start).Valid(); {
+		case err != nil:
+			return Block{}, err
+		case checkable && more == 0:
+			return Block{CID: (*atp.CID)(start), Data: start[cidBytes:]}, nil
+		case checkable:
+			return r.hashLarge(start, more)
+		case atp.CIDLen(start) == 0:
+			return Block{}, flaw.Malformed("CAR section ending at byte %d lacks a version 1 CID", r.offset+more)
+		}
+		if err := r.pass(io.Discard, more); err != nil {
+			return Block{}, err
+		}
 	}
-	return Block{(*atp.CID)(section), section[cidBytes:]}, nil
 }
 
-func (r *Reader) section() ([]byte, error) {
+func (r *Reader) hashLarge(start []byte, more int64) (Block, error) {
+	claimed, passed, hash := atp.CID(start), atp.CID(start), sha256.New()
+	hash.Write(start[cidBytes:])
+	if err := r.pass(hash, more); err != nil {
+		return Block{}, err
+	}
+	hash.Sum(passed[:cidBytes-sha256.Size])
+	return Block{&claimed, []byte{}, &passed}, nil
+}
+
+// pass copies the next n bytes to w, which cannot fail.
+func (r *Reader) pass(w io.Writer, n int64) error {
+	for n > 0 {
+		if len(r.rest) == 0 {
+			if err := r.fill(1); err != nil {
+				return r.cut(err)
+			}
+		}
+		part := min(n, int64(len(r.rest)))
+		_, _ = w.Write(r.rest[:part])
+		r.rest, r.offset, n = r.rest[part:], r.offset+part, n-part
+	}
+	return nil
+}
+
+// largeStartBytes of a section that is too large hold any CID.
+const largeStartBytes = 4 << 10
+
+// section reads the next one. Of one that is too large it reads only the start, and returns how much more there is.
+func (r *Reader) section(maxOffset int64) (start []byte, more int64, _ error) {
 	size, head := binary.Uvarint(r.rest)
 	for head == 0 && len(r.rest) < binary.MaxVarintLen64 {
 		if err := r.fill(len(r.rest) + 1); errors.Is(err, io.EOF) && len(r.rest) == 0 {
-			return nil, io.EOF
+			return nil, 0, io.EOF
 		} else if err != nil {
-			return nil, r.cut(err)
+			return nil, 0, r.cut(err)
 		}
 		size, head = binary.Uvarint(r.rest)
 	}
 	if head <= 0 || head > 1 && r.rest[head-1] == 0 {
-		return nil, flaw.Malformed("bad CAR length at byte %d", r.offset)
+		return nil, 0, flaw.Malformed("bad CAR length at byte %d", r.offset)
+	}
+	if room := maxOffset - r.offset - int64(head); room < 0 || size > uint64(room) {
+		return nil, 0, flaw.Limit("CAR section at byte %d ends past the limit of %d bytes", r.offset, maxOffset)
 	}
 	if size > uint64(MaxBlockBytes+cidBytes) {
-		return nil, flaw.Limit("block at byte %d is larger than %d bytes", r.offset, MaxBlockBytes)
+		size, more = largeStartBytes, int64(size)-largeStartBytes
 	}
 	end := head + int(size)
 	if len(r.rest) < end {
 		if err := r.fill(end); err != nil {
-			return nil, r.cut(err)
+			return nil, 0, r.cut(err)
 		}
 	}
 	section := r.rest[head:end:end]
 	r.rest = r.rest[end:]
 	r.offset += int64(end)
-	return section, nil
+	return section, more, nil
 }
 
 // fill makes rest at least n bytes long.

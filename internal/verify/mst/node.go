@@ -120,8 +120,8 @@ func (n *node) decode(block []byte, layer int, s span, keys []byte) ([]byte, err
 		if int(shared)+len(suffix) > MaxKeyBytes {
 			return keys, flaw.Limit("tree key is longer than %d bytes", MaxKeyBytes)
 		}
-		if !value.Valid() {
-			return keys, flaw.Malformed("tree links to a record by something other than SHA-256")
+		if !value.WellFormed() {
+			return keys, flaw.Malformed("tree links to a record by a kind of CID that is not supported")
 		}
 		start := len(keys)
 		keys = append(append(keys, last[:shared]...), suffix...)

@@ -2,12 +2,13 @@
 //
 // A host may send a tree's blocks in any order, so none can be used until all have arrived.
 // The first few megabytes go into pooled chunks and the rest into a temporary file, one after
-// another, each behind its length and CID. Beyond those chunks only the index takes memory:
+// another, each behind its length, its checksum and its CID. Beyond those chunks only the index takes memory:
 // 10 to 20 bytes a block.
 package spool
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -29,8 +30,15 @@ const (
 
 const (
 	chunkBytes  = 64 << 10
-	headerBytes = 4 + len(atp.CID{})
+	cidAt       = 8
+	headerBytes = cidAt + len(atp.CID{})
 )
+
+// sumOf is taken of a block as soon as it has been hashed, and again when it is handed out, which may be many minutes later.
+// So memory or a disk that has spoilt it meanwhile cannot get it a sound checksum in the store.
+func sumOf(cidAndData []byte) uint32 { return crc32.Checksum(cidAndData, castagnoli) }
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
@@ -68,6 +76,7 @@ func (s *Set) Len() int { return s.index.count }
 func (s *Set) InMemory() bool { return s.file == nil }
 
 // Put copies a block into the set, unless it is there. It refuses one that does not match its CID.
+// One that is too large is kept as an empty block.
 func (s *Set) Put(b car.Block) error {
 	if err := s.index.reserve(); err != nil {
 		return err
@@ -92,7 +101,9 @@ func (s *Set) Put(b car.Block) error {
 	if err != nil {
 		return err
 	}
-	*dst = append(append(binary.LittleEndian.AppendUint32(*dst, uint32(len(b.Data))), b.CID[:]...), b.Data...)
+	sum := crc32.Update(sumOf(b.CID[:]), castagnoli, b.Data)
+	*dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(*dst, uint32(len(b.Data))), sum)
+	*dst = append(append(*dst, b.CID[:]...), b.Data...)
 	*free = hash | slot(address+1)
 	s.index.count++
 	s.size += size
@@ -194,7 +205,7 @@ func (s *Set) probe(cid *atp.CID, hash slot) (at *slot, err error) {
 		if *at&hashMask == hash {
 			var buf [headerBytes]byte
 			header, err := s.read(at.address(), headerBytes, buf[:])
-			if err != nil || *(*atp.CID)(header[4:]) == *cid {
+			if err != nil || *(*atp.CID)(header[cidAt:]) == *cid {
 				return at, err
 			}
 		}
@@ -234,7 +245,7 @@ func (s *Set) Find(cid *atp.CID) (Ref, error) {
 }
 
 // Block returns a block that was found. One in memory is valid until Close. One in the file is
-// read into buf, which grows to fit, and is hashed again in case the disk has damaged it.
+// read into buf, which grows to fit.
 func (s *Set) Block(r Ref, buf *[]byte) ([]byte, error) {
 	var headerBuf [headerBytes]byte
 	address := r.slot.address()
@@ -243,19 +254,17 @@ func (s *Set) Block(r Ref, buf *[]byte) ([]byte, error) {
 		return nil, err
 	}
 	n := int(binary.LittleEndian.Uint32(header))
-	if address < s.fileStart() {
-		whole, err := s.read(address, headerBytes+n, nil)
-		return whole[headerBytes:], err
-	}
-	if n > car.MaxBlockBytes {
+	inFile := address >= s.fileStart()
+	if n > car.MaxBlockBytes || !inFile && int(address%chunkBytes)+headerBytes+n > len(s.chunks[address/chunkBytes]) {
 		return nil, diskError(errDamaged)
+	} else if inFile {
+		*buf = slices.Grow((*buf)[:0], headerBytes+n)
 	}
-	*buf = slices.Grow((*buf)[:0], n+1) // one more, so that an empty block is not nil
-	block, err := s.read(address+int64(headerBytes), n, *buf)
-	if err == nil && (car.Block{CID: (*atp.CID)(header[4:]), Data: block}).Check() != nil {
+	whole, err := s.read(address, headerBytes+n, *buf)
+	if err == nil && sumOf(whole[cidAt:]) != binary.LittleEndian.Uint32(whole[4:]) {
 		err = diskError(errDamaged)
 	}
-	return block[:n:n], err
+	return slices.Clip(whole[headerBytes:]), err
 }
 
 // Close empties the set and hands its memory to other sets.

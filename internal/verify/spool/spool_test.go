@@ -90,3 +90,17 @@ func TestSetsShareABudget(t *testing.T) {
 	defer third.Close()
 	require.True(t, third.InMemory())
 }
+
+func TestABlockThatChangesInMemoryIsNotHandedOut(t *testing.T) {
+	s := New(vfs.Default, t.TempDir(), 1<<20, MaxBytes)
+	defer s.Close()
+	require.NoError(t, s.Put(nth(7)))
+	ref, err := s.Find(nth(7).CID)
+	require.NoError(t, err)
+	for bit := range 8 * len(s.chunks[0]) {
+		s.chunks[0][bit/8] ^= 1 << (bit % 8)
+		_, err := s.Block(ref, new([]byte))
+		require.ErrorIs(t, err, ErrDisk, "bit %d", bit)
+		s.chunks[0][bit/8] ^= 1 << (bit % 8)
+	}
+}

@@ -66,6 +66,8 @@ type Write struct {
 	Record atp.Record
 	// Codec replaces that of CBOR in the record's CID.
 	Codec *byte
+	// Hash, unless 0, replaces the code of SHA-256 there.
+	Hash byte
 }
 
 // Put creates or updates a record. Its value is an atp.Record, or anything that Encode takes.
@@ -91,7 +93,7 @@ func (r *Repo) Commit(writes ...Write) *Commit {
 		switch {
 		case w.Record != nil:
 			op.Action, op.CID = atp.Update, atp.SumCID(*cmp.Or(w.Codec, new(atp.CodecCBOR)), w.Record)
-			if op.Prev.IsZero() {
+			if op.CID[2] = cmp.Or(w.Hash, op.CID[2]); op.Prev.IsZero() {
 				op.Action = atp.Create
 			}
 			r.records[w.Path], r.blocks[op.CID], c.Blocks[op.CID] = op.CID, w.Record, w.Record
