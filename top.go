@@ -26,6 +26,8 @@ type Top struct {
 	Counters []Counter
 	// AsOf says how far they trail: they are from one moment of each shard, and include every change that was visible before then.
 	AsOf time.Time
+	// Partial has the reasons why they may lack something, as [Engine.Partial] gave them then.
+	Partial []string
 }
 
 // Top returns a ranking from the node's memory. The first call has the node make it, and gives [ErrNotRanked] if that takes
@@ -33,7 +35,7 @@ type Top struct {
 // core, until nobody has asked for a day. A node keeps 32 rankings, so do not let strangers choose them.
 func (r *Reader) Top(ctx context.Context, ranking Ranking) (Top, error) {
 	top, err := r.inner.Top(ctx, query.Ranking(ranking))
-	return Top{convert(top.Counters, counterOf), top.AsOf}, err
+	return Top{convert(top.Counters, counterOf), top.AsOf, top.Gaps.Names()}, err
 }
 
 // SumExpiring returns the value of each counter of [Batch.AddUntil]: the sum of its additions that are yet to lapse.

@@ -50,3 +50,27 @@ A changed or missing frame at the cursor has the whole history read again. Ozone
 restore. A second connection follows the newest labels meanwhile, so the cost is only work. Labels from that connection and from `queryLabels` need no new kind of batch: order does not matter, so they join the next one.
 
 The pass over `queryLabels` keeps its cursor in memory, because a labeler's cursor may name an account that is later erased. A new follower begins the pass again.
+
+## Skipped numbers
+
+A labeler that replays at most 1,000 frames and then goes on with new ones was called loaded, since the reading had reached the head. One that had no new label was never loaded. Honest labelers skip numbers too, Ozone at nearly every frame.
+
+| Option (by reasoning; only the last was built) | Why not |
+|---|---|
+| Connect again at each skip | A connection for each label of an honest labeler. |
+| Only at large skips, or after a round count | A guess: the limit can be anything, and the loss can be one frame. |
+| Tell new frames from old by their dates | Labels are backdated, and clocks are wrong. |
+| End the connection every ten seconds, and read again from before the skip | Every signature is verified twice, and each connection risks a whole rereading if Ozone has deleted the frame at the place. It remains for labelers that allow one connection. |
+| Read the skips again on a second connection, which began after their later frames were seen | Chosen. Those frames can then only come by replay. Only frames inside a skip are verified, and new labels never wait. |
+
+The shards' place waits before the first open skip, so a failover forgets none. A held place no longer shows a shard that it has missed a batch, so the follower remembers that itself.
+The cost for an honest labeler that skips is one short connection in ten seconds, and its history is downloaded twice. The raise to version 7 begins a new run, which brings what earlier programs lost.
+
+**A wrong first try.** A stalled connection was ended by cancelling the whole reading. Shards without labels had not heard the place, so the next connection began where the last had, every seven seconds, for ever. The test with power cuts found it. Now only the socket is closed, and all shards are told first.
+
+**Left open.** A labeler that replays only its *newest* frames, with no `OutdatedCursor` and no listing, looks like one that has deleted the rest.
+
+## A recovered shard and the listing (labels-1)
+
+It counted as whole once it had caught up with the stream. Setting `Cut` would have needed no new field, but stops every shard's `HeardAt` for a whole pass, which can take hours. So the place has `ListedAt`, and a pass that began before a recovery starts again.
+A shard recovered from a backup was worse than the reported case: it went on in the same run, so no pass was even owed. While a labeler's listing fails, the recovery waits, or needs `--accept-partial`.

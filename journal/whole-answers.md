@@ -28,3 +28,17 @@ None of the rejected ones was built, and the cost of the chosen one has not been
 - Below cluster version 6, a return to the older program loses the mark `loss`, and a restored salvage of a refill marks reads instead of failing them.
 - A host whose first listing has failed marks answers only if a relay lists it, since anybody can name a dead one. A new host can go unnoticed for up to 10 s.
 - `listRepos` calls a returning account active before the apps have it.
+
+## A mark belongs to its data
+
+Marks were taken when a request came, from whatever was at hand. These answers were short and unmarked:
+
+| Case | Cause | Now |
+|---|---|---|
+| A ranking made during a load (top-1) | It got the marks of the moment of asking | It keeps those from before and after its views were opened. `Engine.Partial` includes them. |
+| A count just after `track` (retest-5) | A census without gaps was reused for 2 ms a shard, unless the mirror was chosen | Only a census that began after the request can say that there are none. One with gaps is still reused. |
+| A request that reads again later, or twice at once | It was marked once, and a second read could pass the first one's census | Marks last 100 ms, and reads wait for them. |
+| A listing that ends during a census (by reading; no test) | The headers were read before the listings, so its repos were in neither | The headers are read again after the listings. |
+| A read that waits out a recovery whose loss is then accepted (by reading; no test) | It was marked before the wait | Losses are also noted after the read. |
+
+A flag in each shard's answer would be exact, but needs each shard's header at every read, since every entry rewrites it. A census costs the same once for all the requests that wait, and only one now runs at a time.

@@ -43,9 +43,9 @@ func TestTheMostFollowedAreFoundBehindOutsiders(t *testing.T) {
 	followOutsiders(0)
 	list := get[followedList](t, m, "/larkfeed/followed", nil)
 	require.Equal(t, []followedAccount{{bob.DID, 1}}, list.Accounts)
-	require.False(t, list.Partial)
+	require.False(t, list.CutShort)
 	for hundred := range 10 {
 		followOutsiders(1 + hundred)
 	}
-	require.True(t, get[followedList](t, m, "/larkfeed/followed", nil).Partial)
+	require.True(t, get[followedList](t, m, "/larkfeed/followed", nil).CutShort)
 }

@@ -23,8 +23,8 @@ type followedList struct {
 	Accounts []followedAccount `json:"accounts"`
 	// AsOf is absent while the ranking is being made.
 	AsOf time.Time `json:"asOf,omitzero"`
-	// Partial says that the list is short because none beyond the sample were tried.
-	Partial bool `json:"partial,omitempty"`
+	// CutShort says that the list is short because none beyond the sample were tried.
+	CutShort bool `json:"cutShort,omitempty"`
 }
 
 // followed lists the accounts with the most followers. The counts trail, but an account is left out as soon as it is hidden.
@@ -53,6 +53,6 @@ func (s service) followed(r *http.Request) (any, error) {
 			break
 		}
 	}
-	list.Partial = len(list.Accounts) < topCount && len(top.Counters) == followedSample
+	list.CutShort = len(list.Accounts) < topCount && len(top.Counters) == followedSample
 	return list, err
 }

@@ -87,7 +87,7 @@ func (ls *labelling) follower(did string) *labels.Follower {
 	n := ls.n
 	return &labels.Follower{
 		Labeler: did, Logger: n.cfg.Logger, Date: n.env.Wall.Agreed, Resolve: n.resolver.Labeler, Shards: n.Shards(), ShardOf: n.cluster.ShardOf,
-		FormerKeys: n.resolver.FormerLabelKeys, Version: n.cluster.ActiveVersion,
+		FormerKeys: n.resolver.FormerLabelKeys, Version: n.cluster.ActiveVersion, LostAt: n.LostAt,
 		Get: func(ctx context.Context, url string) (*http.Response, error) {
 			return n.hosts.Get(ctx, url, hosts.Busy)
 		},

@@ -32,6 +32,9 @@ var errNoList = errors.New("the labeler does not list its labels")
 type comparison struct {
 	// owed says that something has been lost since the pass began, and cut that the stream no longer has its start.
 	owed, cut atomic.Bool
+	// listedAt is [Place.ListedAt], and dated will be once the pass has ended well.
+	listedAt atomic.Int64
+	dated    int64
 
 	cursor       string
 	pages, tries int
@@ -53,11 +56,11 @@ func (r *reading) compare(ctx context.Context) {
 	for pause := listPageEvery; syncx.Sleep(ctx, pause); {
 		if pause = listPageEvery; !isClosed(r.progress.caughtUp) {
 			continue
-		} else if c.began.IsZero() {
-			if !c.owed.Swap(false) && time.Now().Before(c.next) {
+		} else if lost := r.lostAt(); c.began.IsZero() || c.dated <= lost {
+			if !c.owed.Swap(false) && c.listedAt.Load() > lost && time.Now().Before(c.next) {
 				continue
 			}
-			c.began = time.Now()
+			c.cursor, c.pages, c.began, c.dated = "", 0, time.Now(), r.Date().Unix()
 		}
 		page, cursor, err := r.list(ctx, c.cursor)
 		if !r.store(ctx, page) { // It moves no place, so a shard that has missed it would never ask.
@@ -79,13 +82,24 @@ func (r *reading) compare(ctx context.Context) {
 			c.cursor, c.pages, c.tries = cursor, c.pages+1, 0
 			continue
 		}
+		if err == nil || errors.Is(err, errNoList) {
+			c.listedAt.Store(c.dated)
+		}
 		seq, _, _ := r.progress.now()
-		c.passed = Place{Run: r.run, Seq: seq}
+		c.passed = Place{Run: r.from.Run, Seq: seq}
 		c.next = time.Now().Add(max(listRest, time.Since(c.began)))
 		if c.cursor, c.pages, c.tries, c.began = "", 0, 0, (time.Time{}); !c.owed.Load() {
 			c.cut.Store(false)
 		}
 	}
+}
+
+// lostAt returns the second after which a pass must have begun for every shard to have it, or -1.
+func (f *Follower) lostAt() int64 {
+	if f.LostAt == nil {
+		return -1
+	}
+	return max(f.LostAt().Unix(), -1)
 }
 
 // store reports whether all of a page's shards have taken it.

@@ -5,14 +5,13 @@ import (
 	"slices"
 
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // ErasedAtOnce is about how many bytes [Erase] lets w have. If it has so many, commit it and call again.
 const ErasedAtOnce = 256 << 10
 
 // dropped names the labelers of which an account has lost labels by its erasure. It is true for those whose history is being
-// read again since the erasure ended. Before [version.Sixth] its row is empty, which stands for all labelers.
+// read again since the erasure ended. Formats before 6 left its row empty, which stands for all labelers.
 type dropped map[string]bool
 
 func isErased(v store.View, did string) (bool, error) {
@@ -30,12 +29,8 @@ func decodeDropped(v store.View, value []byte) (dropped, error) {
 	})
 }
 
-func noteDropped(v store.View, w *store.Writes, did string, labelers []string, format int) error {
+func noteDropped(v store.View, w *store.Writes, did string, labelers []string) error {
 	k, d := v.Shard.LabelKey(kindDropped).Str(did), dropped{}
-	if format < version.Sixth {
-		w.Set(k, nil)
-		return nil
-	}
 	_, err := v.Get(k, func(value []byte) (err error) {
 		d, err = decodeDropped(v, value)
 		return err
@@ -52,7 +47,7 @@ func listedKey(v store.View, did, labeler string) []byte {
 }
 
 // Erase deletes the labels of an account and of its records.
-func Erase(v store.View, w *store.Writes, did string, format int) error {
+func Erase(v store.View, w *store.Writes, did string) error {
 	var labelers []string
 	for _, start := range []string{Exactly(did), Exactly("at://" + did), "at://" + did + "/"} {
 		err := v.ScanValues(v.Shard.LabelKey(kindLabel).Str(start), nil, func(rest, value []byte) error {
@@ -60,7 +55,7 @@ func Erase(v store.View, w *store.Writes, did string, format int) error {
 			err := decode(value, &row)
 			w.Delete(v.Shard.LabelKey(kindLabel).Str(start + string(rest)))
 			w.Delete(v.Shard.LabelKey(kindChange).U64(row.Position))
-			if row.Seq == 0 && format >= version.Sixth {
+			if row.Seq == 0 {
 				w.Set(listedKey(v, did, row.Label.Src), nil)
 			}
 			if !slices.Contains(labelers, row.Label.Src) {
@@ -75,7 +70,7 @@ func Erase(v store.View, w *store.Writes, did string, format int) error {
 	if labelers == nil {
 		return nil
 	}
-	return noteDropped(v, w, did, labelers, format)
+	return noteDropped(v, w, did, labelers)
 }
 
 // eachUnerased visits the accounts that have lost labels and are no longer erased, while w has room.
@@ -90,10 +85,7 @@ func eachUnerased(v store.View, w *store.Writes, visit func(did string, value []
 
 // regainDropped has a labeler's history read again if such an account has lost labels of it, and notes when that is done.
 // The batch must follow the place. Other accounts' labels, and other labelers', are served meanwhile.
-func regainDropped(v store.View, w *store.Writes, b Batch, place Place, format int) (startsOver bool, _ error) {
-	if format < version.Sixth {
-		return forgetPlacesForUnerased(v, w)
-	}
+func regainDropped(v store.View, w *store.Writes, b Batch, place Place) (startsOver bool, _ error) {
 	cut := place.Cut
 	err := eachUnerased(v, w, func(did string, value []byte) error {
 		d, err := decodeDropped(v, value)
@@ -118,21 +110,9 @@ func regainDropped(v store.View, w *store.Writes, b Batch, place Place, format i
 		return nil
 	})
 	if startsOver {
-		w.Set(v.Shard.LabelKey(kindPlace).Str(b.Labeler), encode(Place{HeardAt: place.HeardAt, Cut: cut}))
+		w.Set(v.Shard.LabelKey(kindPlace).Str(b.Labeler), encode(Place{HeardAt: place.HeardAt, Cut: cut, ListedAt: place.ListedAt, Unverified: place.Unverified}))
 	}
 	return startsOver, err
-}
-
-func forgetPlacesForUnerased(v store.View, w *store.Writes) (found bool, _ error) {
-	err := eachUnerased(v, w, func(did string, _ []byte) error {
-		w.Delete(v.Shard.LabelKey(kindDropped).Str(did))
-		found = true
-		return nil
-	})
-	if places := v.Shard.LabelKey(kindPlace); found {
-		w.DeleteRange(places, places.End())
-	}
-	return found, err
 }
 
 // checkNotDropped fails a query that could meet labels which an account has yet to regain.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/version"
 )
@@ -45,6 +46,8 @@ type Follower struct {
 	Get  func(ctx context.Context, url string) (*http.Response, error)
 	// Version returns the cluster's.
 	Version func() int
+	// LostAt, if set, returns the latest date at which a shard has gone back that has yet to catch up.
+	LostAt func() time.Time
 	// Yield waits while the node has no room for bulk work.
 	Yield func(context.Context) error
 
@@ -55,38 +58,41 @@ type Follower struct {
 	Send   func(context.Context, map[int]Batch) (map[int]bool, error)
 
 	comparison comparison
-	// run is that of the latest connection.
-	run Run
-	// The last connection ended at lastSeq, where the stream had stood since movedAt.
-	lastSeq int64
-	movedAt time.Time
+	last       ending
 }
 
 // source is what a run reads, and how.
 type source struct {
 	key  verify.Key
 	host string
-	// marked says that places have marks. A run without them may have missed labels, so none is continued with them.
-	marked bool
+	// checked is set from [version.Seventh]. An earlier run may have missed labels, so none is continued.
+	checked bool
 }
 
 func (s source) name() string {
-	name := s.key.String() + " " + s.host
-	if s.marked {
-		name += " marked"
+	if s.checked {
+		return s.key.String() + " " + s.host + " checked"
 	}
-	return name
+	return s.key.String() + " " + s.host + " marked"
 }
 
-func (f *Follower) canMark() bool { return f.Version() >= version.Sixth }
+func (f *Follower) canCheck() bool { return f.Version() >= version.Seventh }
 
 func (f *Follower) lookUp(ctx context.Context) (source, error) {
 	key, host, err := f.Resolve(ctx, f.Labeler)
-	return source{key, host, f.canMark()}, err
+	return source{key, host, f.canCheck()}, err
 }
 
 // Follow reads from the earliest of the shards' places, until something fails. Call it again then.
 func (f *Follower) Follow(ctx context.Context) error {
+	for {
+		if err := f.connect(ctx); !errors.Is(err, errReconnect) || !syncx.Sleep(ctx, replayPause) {
+			return err
+		}
+	}
+}
+
+func (f *Follower) connect(ctx context.Context) error {
 	src, err := f.lookUp(ctx)
 	if err != nil {
 		return err
@@ -95,18 +101,14 @@ func (f *Follower) Follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	served, unread := false, false
+	served := false
 	for _, p := range places {
-		unread = unread || p.HeardAt == 0
 		if served = served || p.HeardAt != 0; p.Cut {
 			f.comparison.inheritCut(p)
 		}
 	}
 	start := Place{Run: Run{src.name(), rand.Uint64()}} //nolint:gosec // It need only differ.
 	from := earliest(places, start)
-	if unread && !src.marked && from.Run != f.run { // Such a place does not say whether its follower found the stream cut.
-		from = start
-	}
 	if from == start {
 		f.comparison.owed.Store(true) // A shard may also have lost what only the listing has.
 	}

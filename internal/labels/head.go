@@ -85,6 +85,12 @@ func (p *progress) judgeBySigns(on bool) {
 	p.bySigns = on
 }
 
+func (p *progress) judgesBySigns() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.bySigns
+}
+
 func (p *progress) hearLocked(date time.Time) {
 	if p.heard.IsZero() {
 		close(p.caughtUp)
@@ -120,10 +126,14 @@ func (r *reading) seekHead(ctx context.Context) {
 			doubted = time.Now()
 			continue
 		}
-		if err := r.askForHead(ctx, seq, min(max(seq-before, 0), farAhead)); err == nil {
-			answered = time.Now()
+		if err := r.askForHead(ctx, seq, min(max(seq-before, 0), farAhead)); err != nil {
+			r.progress.judgeBySigns(r.progress.judgesBySigns() || time.Since(answered) > refusedFor)
+			continue
+		} else if r.isStalled(ctx) {
+			r.makeWay()
 		}
-		r.progress.judgeBySigns(time.Since(answered) > refusedFor)
+		answered = time.Now()
+		r.progress.judgeBySigns(false)
 	}
 }
 

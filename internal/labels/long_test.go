@@ -12,7 +12,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/labels"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 func longSubject(i int) string {
@@ -48,7 +47,7 @@ func TestALargeBatchIsWrittenInPartsAndThePlaceMovesLast(t *testing.T) {
 	for _, part := range batch.Parts() {
 		require.Zero(t, place)
 		w := v.Shard.NewWrites()
-		follows, err := labels.Apply(v, w, part, time.Now(), version.Newest)
+		follows, err := labels.Apply(v, w, part, time.Now())
 		require.NoError(t, err)
 		require.True(t, follows)
 		require.Less(t, w.Len(), 4<<20)

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,8 +26,10 @@ type reading struct {
 	*Follower
 	source
 	began    time.Time
-	whole    bool // it is from the stream's start
+	from     Place
 	progress progress
+	// makeWay ends it with errReconnect.
+	makeWay func()
 	// resumed is closed once the stream has proved to be the one that the place is in.
 	resumed chan struct{}
 	// aside brings labels from elsewhere than this connection, which say nothing of its place.
@@ -42,8 +47,10 @@ type reading struct {
 	// The rest is carry's.
 	formerKeys func() (map[verify.Key]time.Time, error)
 	at         Place
+	skipping   skipping
 	sent       []int64 // by shard, where its last batch ended
 	pending    map[int][]Received
+	unverified map[int][]Received
 	count      int
 	bytes      int
 	reachedAll bool // the last batches
@@ -51,20 +58,27 @@ type reading struct {
 }
 
 // read follows the stream from a place. If readers are being served, new labels do not wait for a whole history.
-func (f *Follower) read(ctx context.Context, src source, from Place, served bool) error {
-	if f.lastSeq != from.Seq || from.Seq == 0 {
-		f.movedAt = time.Now()
+func (f *Follower) read(ctx context.Context, src source, from Place, served bool) (err error) {
+	last := f.last
+	if last.run != from.Run {
+		last = ending{}
 	}
-	f.run = from.Run
+	if last.seq != from.Seq || from.Seq == 0 {
+		last.movedAt = time.Now()
+	}
 	g, ctx := errgroup.WithContext(ctx)
 	r := &reading{
-		Follower: f, source: src, began: f.Date(), whole: from.Seq == 0, at: from, sent: slices.Repeat([]int64{from.Seq}, f.Shards),
-		progress: progress{caughtUp: make(chan struct{}), seq: from.Seq, movedAt: f.movedAt}, resumed: make(chan struct{}), aside: make(chan frame),
+		Follower: f, source: src, began: f.Date(), at: from, from: from, sent: slices.Repeat([]int64{from.Seq}, f.Shards),
+		progress: progress{caughtUp: make(chan struct{}), seq: from.Seq, movedAt: last.movedAt, bySigns: last.bySigns}, resumed: make(chan struct{}), aside: make(chan frame),
 		listed: make(chan frame), stored: make(chan bool),
 		formerKeys: sync.OnceValues(func() (map[verify.Key]time.Time, error) { return f.FormerKeys(ctx, f.Labeler) }),
-		pending:    map[int][]Received{}, warn: rate.Sometimes{Interval: time.Minute},
+		skipping:   skipping{highest: from.Seq, replayed: last.highest, toCheck: make(chan check, 1), checked: make(chan check, 1)},
+		pending:    map[int][]Received{}, unverified: map[int][]Received{}, warn: rate.Sometimes{Interval: time.Minute},
 	}
-	defer func() { f.lastSeq, f.movedAt, _ = r.progress.now() }()
+	if last.head.seq > from.Seq {
+		r.progress.expect(last.head)
+	}
+	defer func() { f.last = r.endingAfter(last, err) }()
 	cursor := from.Seq
 	if from.Mark != 0 {
 		cursor--
@@ -77,9 +91,15 @@ func (f *Follower) read(ctx context.Context, src source, from Place, served bool
 	}
 	frames := make(chan frame)
 	var ended error
+	// Closing only the connection lets carry tell all shards the place, from which the next one goes on.
+	open, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+	r.makeWay = func() { hangUp(errReconnect) }
 	g.Go(func() error {
 		defer close(frames)
-		ended = readFrames(ctx, conn, frames)
+		if ended = readFrames(open, conn, frames); open.Err() != nil {
+			ended = context.Cause(open)
+		}
 		return nil
 	})
 	g.Go(func() error {
@@ -99,11 +119,34 @@ func (f *Follower) read(ctx context.Context, src source, from Place, served bool
 		}
 		return nil
 	})
+	g.Go(func() error { r.checkSkips(ctx); return nil })
 	g.Go(func() error { r.compare(ctx); return nil })
 	if served && from.Seq == 0 {
 		g.Go(func() error { r.readNewest(ctx); return nil })
 	}
 	return g.Wait()
+}
+
+// ending is what a connection leaves to the next one of its run.
+type ending struct {
+	run Run
+	// It ended at seq, where the stream had stood since movedAt. No connection has seen a number above highest.
+	seq, highest int64
+	movedAt      time.Time
+	// These are set only if it has made way for the next.
+	head    head
+	bySigns bool
+}
+
+func (r *reading) endingAfter(last ending, why error) ending {
+	seq, movedAt, heard := r.progress.now()
+	e := ending{run: r.at.Run, seq: seq, highest: max(last.highest, r.skipping.highest), movedAt: movedAt}
+	if errors.Is(why, errReconnect) {
+		if e.head, e.bySigns = last.head, r.progress.judgesBySigns(); heard.After(e.head.date) {
+			e.head = head{seq, heard}
+		}
+	}
+	return e
 }
 
 func (r *reading) watchSource(ctx context.Context) error {
@@ -113,7 +156,7 @@ func (r *reading) watchSource(ctx context.Context) error {
 				return errCanJudge
 			}
 		}
-		if !r.refused.Swap(false) && time.Since(last) < lookUpEvery && r.marked == r.canMark() {
+		if !r.refused.Swap(false) && time.Since(last) < lookUpEvery && r.checked == r.canCheck() {
 			continue
 		}
 		if now, err := r.lookUp(ctx); err == nil && now != r.source {
@@ -162,16 +205,22 @@ func (r *reading) carry(ctx context.Context, frames <-chan frame) (err error) {
 			}
 			err = r.advance(f)
 		case f := <-r.aside:
+			r.noteLoss(f)
 			r.take(f)
 		case f := <-r.listed:
 			r.take(f)
 			err = r.send(ctx, false)
 			r.stored <- err == nil && r.reachedAll
+		case c := <-r.skipping.checked:
+			r.skipping.held, r.skipping.checking = c.place, false
+			err = r.send(ctx, true)
 		case <-caughtUp:
+			r.beginCheck()
 			caughtUp, err = nil, r.send(ctx, true)
 		case <-due:
 			due, err = nil, r.send(ctx, false)
 		case <-report.C:
+			r.beginCheck()
 			err = r.send(ctx, true)
 		}
 	}
@@ -180,6 +229,30 @@ func (r *reading) carry(ctx context.Context, frames <-chan frame) (err error) {
 
 // advance takes the connection's next frame.
 func (r *reading) advance(f frame) error {
+	r.noteLoss(f)
+	if err := r.checkNumber(f); err != nil {
+		return err
+	}
+	r.noteNumber(f.Seq)
+	newest := r.take(f)
+	if !isClosed(r.resumed) {
+		return nil
+	}
+	if f.Seq > 0 && f.Seq != r.at.Seq {
+		r.at.Seq, r.at.Mark = f.Seq, f.mark()
+		r.progress.reach(f.Seq)
+	}
+	if now := r.Date(); f.quiet && r.progress.judgesBySigns() && !isClosed(r.progress.caughtUp) && r.at.Seq != r.from.Seq {
+		r.makeWay() // It may have cut its replay short.
+	} else if f.quiet {
+		r.progress.sign(now)
+	} else if newest.After(r.began) && !newest.After(now) {
+		r.progress.sign(newest)
+	}
+	return nil
+}
+
+func (r *reading) noteLoss(f frame) {
 	if cut := f.Name == "OutdatedCursor"; cut || f.unreadable != nil {
 		r.warn.Do(func() {
 			r.Logger.Warn("a labeler's stream lacks some labels, so its queryLabels is asked for them", "labeler", r.Labeler, "after", r.at.Seq, "err", f.unreadable)
@@ -188,25 +261,6 @@ func (r *reading) advance(f frame) error {
 			r.comparison.cut.Store(true)
 		}
 	}
-	if err := r.checkNumber(f); err != nil {
-		return err
-	}
-	newest := r.take(f)
-	if !isClosed(r.resumed) {
-		return nil
-	}
-	if f.Seq > 0 && f.Seq != r.at.Seq {
-		if r.at.Seq = f.Seq; r.marked {
-			r.at.Mark = f.mark()
-		}
-		r.progress.reach(f.Seq)
-	}
-	if now := r.Date(); f.quiet {
-		r.progress.sign(now)
-	} else if newest.After(r.began) && !newest.After(now) {
-		r.progress.sign(newest)
-	}
-	return nil
 }
 
 // checkNumber fails if the labeler may have given old numbers to new labels. A history that is read
@@ -216,7 +270,7 @@ func (r *reading) checkNumber(f frame) error {
 	case f.Seq <= 0 || resuming && f.Seq == r.at.Seq-1: // Some labelers send the cursor's own frame.
 	case resuming && f.Seq == r.at.Seq && f.mark() == r.at.Mark:
 		close(r.resumed)
-	case resuming || f.Seq < r.at.Seq && (!r.whole || isClosed(r.progress.caughtUp)):
+	case resuming || f.Seq < r.at.Seq && (r.from.Seq != 0 || isClosed(r.progress.caughtUp)):
 		return errRenumbered
 	}
 	return nil
@@ -234,9 +288,10 @@ func (r *reading) take(f frame) (last time.Time) {
 		if refusal == nil {
 			if signed, err := r.isSigned(l); err != nil {
 				refusal = err
-				r.unjudged.CompareAndSwap(nil, new(r.at))
+				r.unjudged.CompareAndSwap(nil, new(r.provenPlace()))
 			} else if !signed {
 				refusal = errors.New("no key of the labeler's has signed it")
+				r.noteUnverified(Received{l, f.Seq})
 			}
 		}
 		if refusal != nil {
@@ -248,6 +303,14 @@ func (r *reading) take(f frame) (last time.Time) {
 		r.pending[s], r.bytes, last = append(r.pending[s], Received{l, f.Seq}), r.bytes+l.size(), l.Created()
 	}
 	return last
+}
+
+// noteUnverified tells a label's shard of it, if it may be true: only a did:plc has a log of its former keys.
+func (r *reading) noteUnverified(l Received) {
+	if r.checked && !strings.HasPrefix(r.Labeler, "did:plc:") {
+		s := r.ShardOf(l.Label.account())
+		r.unverified[s], r.bytes = append(r.unverified[s], l), r.bytes+l.Label.size()
+	}
 }
 
 // isSigned accepts the present key, or a former one that had not been replaced at the label's date.
@@ -268,26 +331,29 @@ func (r *reading) isSigned(l Label) (bool, error) {
 	return false, nil
 }
 
+// neverFollows is after every shard's place.
+const neverFollows = math.MaxInt64
+
 // send gives a batch to the shards that have labels, or to all.
 func (r *reading) send(ctx context.Context, toAll bool) error {
-	at, batches := r.at, map[int]Batch{}
-	_, _, heard := r.progress.now()
-	cut := r.comparison.cut.Load()
-	if held := r.unjudged.Load(); held != nil {
-		at = *held
-	} else if !heard.IsZero() && !cut {
-		at.HeardAt = heard.Unix()
+	at, batches := r.provenPlace(), map[int]Batch{}
+	if at.Cut = r.comparison.cut.Load(); r.checked {
+		at.ListedAt = r.comparison.listedAt.Load()
 	}
-	at.Cut = cut && r.marked
 	for s := range r.Shards {
-		if toAll || r.pending[s] != nil {
-			batches[s], r.sent[s] = Batch{r.Labeler, r.sent[s], at, r.pending[s], toAll}, at.Seq
+		if toAll || r.pending[s] != nil || r.unverified[s] != nil {
+			batches[s] = Batch{r.Labeler, r.sent[s], at, r.pending[s], toAll, r.unverified[s]}
 		}
 	}
-	r.pending, r.count, r.bytes = map[int][]Received{}, 0, 0
-	shards := len(batches)
-	followed, err := r.Send(ctx, batches)
-	r.reachedAll = len(followed) >= shards
+	r.pending, r.unverified, r.count, r.bytes = map[int][]Received{}, map[int][]Received{}, 0, 0
+	followed, err := r.Send(ctx, maps.Clone(batches))
+	r.reachedAll = len(followed) >= len(batches)
+	for s, b := range batches {
+		// A held place would not show the shard that it has missed something.
+		if r.sent[s] = at.Seq; !followed[s] && (b.After == neverFollows || r.skipping.holds() && len(b.Labels)+len(b.Unverified) > 0) {
+			r.sent[s] = neverFollows
+		}
+	}
 	for _, follows := range followed {
 		if !follows {
 			return errShardLacks

@@ -12,7 +12,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // ErrLoading means that an answer could lack labels.
@@ -40,12 +39,15 @@ type Query struct {
 type Page struct {
 	Labels []Label
 	End    string
+	// Unverified says that a labeler has sent the shard labels that could not be verified.
+	Unverified bool `cbor:",omitempty"`
 }
 
 // CheckHeardAfter fails unless a shard has had all that some labelers had sent, at some moment after a date.
-func CheckHeardAfter(v store.View, labelers []string, date time.Time) error {
+// If listed is set, it must also have had all that they list.
+func CheckHeardAfter(v store.View, labelers []string, date time.Time, listed bool) error {
 	for _, labeler := range labelers {
-		if place, err := PlaceOf(v, labeler); err != nil || place.HeardAt <= date.Unix() {
+		if place, err := PlaceOf(v, labeler); err != nil || place.HeardAt <= date.Unix() || listed && place.ListedAt <= date.Unix() {
 			return cmp.Or(err, loading(labeler))
 		}
 	}
@@ -54,7 +56,14 @@ func CheckHeardAfter(v store.View, labelers []string, date time.Time) error {
 
 // Find reads one shard's page, and tells use the size of each label in it.
 func Find(v store.View, q Query, use func(bytes int) error) (page Page, _ error) {
-	if err := cmp.Or(CheckHeardAfter(v, q.Labelers, time.Unix(0, 0)), checkNotDropped(v, q)); err != nil {
+	for _, labeler := range q.Labelers {
+		place, err := PlaceOf(v, labeler)
+		if err != nil || place.HeardAt == 0 {
+			return page, cmp.Or(err, loading(labeler))
+		}
+		page.Unverified = page.Unverified || place.Unverified != 0
+	}
+	if err := checkNotDropped(v, q); err != nil {
 		return page, err
 	}
 	after, looked := q.After, 0
@@ -119,14 +128,11 @@ type Change struct {
 // Cursor is a reader's place in a shard's changes.
 type Cursor struct {
 	Position uint64
-	// Era names the shard's last loss of writes, after which a position can be given again. It is 0 before [version.Sixth].
+	// Era names the shard's last loss of writes, after which a position can be given again. It is 0 in cursors from before format 6.
 	Era uint32
 }
 
 func eraOf(h store.Header) uint32 {
-	if h.Format < version.Sixth {
-		return 0
-	}
 	return uint32(xxhash.Sum64String(fmt.Sprint(h.Changes.Era, h.Changes.LostAt, h.Changes.Trusted))) | 1
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // The kinds of a shard's rows. They share one tag, so a salvage that loses any loses the places too.
@@ -36,10 +35,14 @@ type Place struct {
 	Seq int64
 	// HeardAt is when the shard last had all that the labeler had sent, in Unix seconds, or 0 if it never has.
 	HeardAt int64
-	// Mark tells the frame at Seq from another with that number. It is 0 before [version.Sixth].
+	// Mark tells the frame at Seq from another with that number.
 	Mark uint64 `cbor:",omitempty"`
-	// Cut says that the stream lacks labels from before Seq, and the listing has yet to bring them. It is false before [version.Sixth].
+	// Cut says that the stream lacks labels from before Seq, and the listing has yet to bring them.
 	Cut bool `cbor:",omitempty"`
+	// ListedAt is when the last whole pass over the labeler's listing began, in Unix seconds. It is 0 before version.Seventh, like the next.
+	ListedAt int64 `cbor:",omitempty"`
+	// Unverified is the ID of a run that has met a label which the shard lacks and cannot verify, until a later run is whole.
+	Unverified uint64 `cbor:",omitempty"`
 }
 
 // Received is a label with the sequence number of its frame, which orders those of one time. It is 0 for one from queryLabels.
@@ -65,12 +68,14 @@ type Batch struct {
 	Labels  []Received
 	// ToAll is set every few seconds, when all shards get a batch.
 	ToAll bool
+	// Unverified are labels that a former key may have signed. None is stored.
+	Unverified []Received `cbor:",omitempty"`
 }
 
 // Parts splits a batch into those that one write each can hold. Only the last moves the shard's place on.
 func (b Batch) Parts() (parts []Batch) {
 	part := b
-	part.Place = Place{Run: b.Place.Run, Seq: b.After}
+	part.Place, part.Unverified = Place{Run: b.Place.Run, Seq: b.After}, nil
 	from, size := 0, 0
 	for i, r := range b.Labels {
 		if size >= batchBytes {
@@ -100,8 +105,8 @@ func PlaceOf(v store.View, labeler string) (Place, error) {
 	return get[Place](v, v.Shard.LabelKey(kindPlace).Str(labeler))
 }
 
-// Apply writes a batch in the shard's format, unless the shard lacks something from before it. v must show all earlier writes of labels.
-func Apply(v store.View, w *store.Writes, b Batch, now time.Time, format int) (follows bool, _ error) {
+// Apply writes a batch, unless the shard lacks something from before it. v must show all earlier writes of labels.
+func Apply(v store.View, w *store.Writes, b Batch, now time.Time) (follows bool, _ error) {
 	place, err := PlaceOf(v, b.Labeler)
 	if err != nil || b.After != 0 && (place.Run != b.Place.Run || place.Seq < b.After) {
 		return false, err
@@ -109,26 +114,43 @@ func Apply(v store.View, w *store.Writes, b Batch, now time.Time, format int) (f
 	if place.Cut && place.Run == (Run{}) && !b.Place.Cut { // The follower has yet to hear that an unerased account needs the listing.
 		return false, nil
 	} else if b.ToAll {
-		if startsOver, err := regainDropped(v, w, b, place, format); startsOver || err != nil {
+		if startsOver, err := regainDropped(v, w, b, place); startsOver || err != nil {
 			return false, err
 		}
 	}
 	if b.Place.Run == place.Run && b.Place.Mark == 0 && place.Mark != 0 { // It is a part, which leaves the place as it is.
 		b.Place = place
+		b.Place.HeardAt = 0
 	}
-	b.Place.HeardAt = cmp.Or(b.Place.HeardAt, place.HeardAt)
+	if b.Place.Unverified, err = unverifiedAfter(v, b, place); err != nil {
+		return false, err
+	}
+	b.Place.HeardAt, b.Place.ListedAt = cmp.Or(b.Place.HeardAt, place.HeardAt), max(b.Place.ListedAt, place.ListedAt)
 	w.Set(v.Shard.LabelKey(kindPlace).Str(b.Labeler), encode(b.Place))
-	return true, putAll(v, w, b, now, format)
+	return true, putAll(v, w, b, now)
 }
 
-func putAll(v store.View, w *store.Writes, b Batch, now time.Time, format int) error {
-	keyOf, newest, moved := Label.BareKey, map[string]Received{}, map[string]kept{}
-	if format >= version.Sixth {
-		keyOf = Label.Key
+// unverifiedAfter returns the [Place.Unverified] that a batch leaves.
+func unverifiedAfter(v store.View, b Batch, was Place) (uint64, error) {
+	run := b.Place.Run.ID | 1
+	for _, r := range b.Unverified {
+		erased, err := isErased(v, r.Label.account())
+		held, failure := get[kept](v, v.Shard.LabelKey(kindLabel).Str(r.Label.Key()))
+		if err = cmp.Or(err, failure); err != nil || !erased && (held.Position == 0 || held.Label.Created().Before(r.Label.Created())) {
+			return run, err
+		}
 	}
+	if was.Unverified != run && b.Place.HeardAt != 0 {
+		return 0, nil
+	}
+	return was.Unverified, nil
+}
+
+func putAll(v store.View, w *store.Writes, b Batch, now time.Time) error {
+	newest, moved := map[string]Received{}, map[string]kept{}
 	for _, r := range b.Labels {
-		if other, ok := newest[keyOf(r.Label)]; !ok || r.compare(other) >= 0 {
-			newest[keyOf(r.Label)] = r
+		if other, ok := newest[r.Label.Key()]; !ok || r.compare(other) >= 0 {
+			newest[r.Label.Key()] = r
 		}
 	}
 	last, err := get[uint64](v, v.Shard.LabelKey(kindHead))
@@ -142,8 +164,8 @@ func putAll(v store.View, w *store.Writes, b Batch, now time.Time, format int) e
 		l := newest[key].Label
 		erased, err := isErased(v, l.account())
 		if erased {
-			err = noteDropped(v, w, l.account(), []string{b.Labeler}, format)
-		} else if err == nil && format >= version.Sixth {
+			err = noteDropped(v, w, l.account(), []string{b.Labeler})
+		} else if err == nil {
 			err = moveBare(v, w, l.BareKey(), moved)
 		}
 		if !erased && err == nil {

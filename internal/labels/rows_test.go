@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 func TestAShardThatHasMissedABatchHasItReadAgain(t *testing.T) {
@@ -19,7 +18,7 @@ func TestAShardThatHasMissedABatchHasItReadAgain(t *testing.T) {
 	v, run, other := store.View{Reader: db}, Run{"key", 1}, Run{"key", 2}
 	follows := func(run Run, after, to int64) bool {
 		w := v.Shard.NewWrites()
-		ok, err := Apply(v, w, Batch{Labeler: "l", After: after, Place: Place{Run: run, Seq: to}}, time.Now(), version.Newest)
+		ok, err := Apply(v, w, Batch{Labeler: "l", After: after, Place: Place{Run: run, Seq: to}}, time.Now())
 		require.NoError(t, err)
 		require.NoError(t, w.CommitLocally(db))
 		return ok

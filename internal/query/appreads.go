@@ -73,7 +73,7 @@ func onApp[T, Resp any](q *Service, name string, usual func(T) int, fn func(stor
 		}
 		return fn(v, a, r.Arg, room)
 	})
-	m.before = q.noteGaps
+	m.marks = q
 	return m
 }
 

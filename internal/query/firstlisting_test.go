@@ -10,5 +10,6 @@ import (
 func TestAnUnansweredQuestionAboutListingsMarksAnswers(t *testing.T) {
 	q := &Service{cfg: Config{Listing: func(context.Context) (bool, error) { return false, context.DeadlineExceeded }}}
 	q.calls.censuses = new(censuses)
-	require.Equal(t, gapUnknown, q.unlisted(t.Context()))
+	gaps, _ := q.unlisted(t.Context())
+	require.Equal(t, gapUnknown, gaps)
 }

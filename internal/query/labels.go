@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/labels"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // usualLabelBytes is more than most labels take.
@@ -49,9 +51,19 @@ func (q *Service) registerLabelReads() labelReads {
 // LostLabels fails until a recovered shard has caught up with some labelers.
 func (q *Service) LostLabels(v store.View, labelers []string) error {
 	if r := q.cluster.Recovered(int(v.Shard)); r.Short() {
-		return labels.CheckHeardAfter(v, labelers, time.UnixMicro(r.Date))
+		return labels.CheckHeardAfter(v, labelers, time.UnixMicro(r.Date), q.cluster.ActiveVersion() >= version.Seventh)
 	}
 	return nil
+}
+
+// LostAt returns the date of the latest recovery that a shard has yet to make up for, if any.
+func (q *Service) LostAt() (date time.Time) {
+	for s := range q.allShards {
+		if r := q.cluster.Recovered(s); r.Short() && time.UnixMicro(r.Date).After(date) {
+			date = time.UnixMicro(r.Date)
+		}
+	}
+	return date
 }
 
 // Labelers returns those that this node's reads heed.
@@ -83,18 +95,19 @@ func (q *Service) FindLabels(ctx context.Context, query labels.Query) (page labe
 	for s, own := range starts {
 		query.Starts = own
 		reqs[s] = query
-		if q.cluster.Recovered(s).Accepted {
-			notesOf(ctx).note(gapLoss)
-		}
 	}
+	q.noteLosses(ctx, maps.Keys(reqs)) // A loss may end during the read, or be accepted.
 	pages, err := q.calls.findLabels.CallEach(ctx, reqs)
+	q.noteLosses(ctx, maps.Keys(reqs))
 	for _, p := range pages {
+		if p.Unverified {
+			notesOf(ctx).note(gapLabels)
+		}
 		if page.Labels = append(page.Labels, p.Labels...); p.End != "" && (page.End == "" || p.End < page.End) {
 			page.End = p.End
 		}
 	}
-	// A node of an earlier release ends its page with the bare key of the last label.
-	page.Labels = slices.DeleteFunc(page.Labels, func(l labels.Label) bool { return page.End != "" && l.Key() > page.End && l.BareKey() != page.End })
+	page.Labels = slices.DeleteFunc(page.Labels, func(l labels.Label) bool { return page.End != "" && l.Key() > page.End })
 	slices.SortFunc(page.Labels, func(a, b labels.Label) int { return strings.Compare(a.Key(), b.Key()) })
 	if len(page.Labels) > limit {
 		page = labels.Page{Labels: page.Labels[:limit], End: page.Labels[limit-1].Key()}
@@ -127,6 +140,8 @@ type LabelerStatus struct {
 	// Loaded is set once its history has been read. BehindSeconds is then how long ago every shard last had all its labels.
 	Loaded        bool  `json:"loaded"`
 	BehindSeconds int64 `json:"behind_s"`
+	// Unverified is set if it has sent labels that a key which is no longer known may have signed.
+	Unverified bool `json:"unverified,omitempty"`
 }
 
 // LabelerStatuses describes the node's labelers.
@@ -139,11 +154,11 @@ func (q *Service) LabelerStatuses(ctx context.Context) (all []LabelerStatus, _ e
 		return nil, err
 	}
 	for i, did := range q.cfg.Labelers {
-		heard := shards[0][i].HeardAt
+		heard, unverified := shards[0][i].HeardAt, false
 		for _, places := range shards {
-			heard = min(heard, places[i].HeardAt)
+			heard, unverified = min(heard, places[i].HeardAt), unverified || places[i].Unverified != 0
 		}
-		if all = append(all, LabelerStatus{DID: did}); heard != 0 {
+		if all = append(all, LabelerStatus{DID: did, Unverified: unverified}); heard != 0 {
 			all[i].Loaded, all[i].BehindSeconds = true, max(q.cfg.Date().Unix()-heard, 0)
 		}
 	}

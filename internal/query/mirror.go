@@ -267,6 +267,7 @@ func (q *Service) ListRepos(ctx context.Context, cursor string, limit int) (repo
 		return nil, "", err
 	}
 	q.noteGaps(ctx)
+	defer q.noteLosses(ctx, q.allShards)
 	for limit = pageSize(limit); s < q.cluster.Shards(); s, cursor = s+1, "" {
 		page, err := readShard(ctx, q.gate, q.calls.listRepos, s, listReposRequest{cursor, limit - len(repos)})
 		if err != nil {

@@ -172,19 +172,21 @@ func (r *Reader) rank(ctx context.Context, ref AppRef, ranking Ranking) (top Top
 			}
 		}
 	}
-	top.AsOf = r.q.cfg.Date()
+	top.Gaps, top.AsOf = r.q.Gaps(), r.q.cfg.Date()
 	late := time.AfterFunc(stepTimeout, release)
 	views, err := mapErr(slices.Collect(r.q.allShards), func(s int) (rankingView, error) { return all.held.open(ctx, s) })
-	if stepped = time.Now(); !late.Stop() {
+	if !late.Stop() {
 		return top, 0, fmt.Errorf("%w: a shard does not answer", ErrNotRanked)
 	} else if err != nil {
 		return top, 0, err
 	}
+	top.Gaps |= r.q.Gaps() // One may have opened while the views did.
+	stepped = time.Now()
 	ranker := ranker{Ranking: ranking, shards: len(views)}
 	ranker.read = func(s int, rg layers.ShareRange) (page sharePage, err error) {
 		rg.Now = top.AsOf.Unix()
 		err = step(func(ctx context.Context) (_ time.Duration, err error) {
-			page, err = readView(ctx, views[s], all.held.shares, all.shares, appRequest[layers.ShareRange]{ref, rg})
+			page, err = readView(ctx, views[s], all.held.shares, appRequest[layers.ShareRange]{ref, rg})
 			return page.Took, err
 		})
 		return page, err
@@ -193,7 +195,7 @@ func (r *Reader) rank(ctx context.Context, ref AppRef, ranking Ranking) (top Top
 		sums = make([]int64, len(keys))
 		for s := 0; s < ranker.shards && err == nil; s++ {
 			err = step(func(ctx context.Context) (time.Duration, error) {
-				part, err := readView(ctx, views[s], all.held.sums, all.sums, appRequest[sumsRequest]{ref, sumsRequest{keys, ranking.Expiring, top.AsOf.Unix()}})
+				part, err := readView(ctx, views[s], all.held.sums, appRequest[sumsRequest]{ref, sumsRequest{keys, ranking.Expiring, top.AsOf.Unix()}})
 				part.addTo(sums)
 				return part.Took, err
 			})

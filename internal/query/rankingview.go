@@ -11,7 +11,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A ranking reads each shard many times, and a commit between two of those reads would be seen by half. So one replica
@@ -109,23 +108,18 @@ func onHeld[T, Resp any](h *heldViews, read func(store.View, store.App, T, *room
 	}
 }
 
-// rankingView is a ranking's hold on one shard. With no node it has none, and each read is of a moment of its own.
+// rankingView is a ranking's hold on one shard.
 type rankingView struct {
 	shard int
 	id    uint64
 	node  rpc.NodeID
 }
 
-// open holds a shard until ctx ends. Before [version.Sixth], only this node's own replica can be held.
+// open holds a shard until ctx ends.
 func (h *heldViews) open(ctx context.Context, s int) (view rankingView, err error) {
 	view = rankingView{shard: s, id: rand.Uint64()} //nolint:gosec // It need only differ.
-	var stream io.ReadCloser
-	if h.q.cluster.ActiveVersion() >= version.Sixth {
-		stream, err = h.hold.Open(ctx, s, view.id)
-	} else if own, err := h.hold.OpenOn(ctx, h.q.cluster.Node(), s, view.id); err == nil {
-		stream = own
-	}
-	if stream == nil {
+	stream, err := h.hold.Open(ctx, s, view.id)
+	if err != nil {
 		return view, err
 	}
 	context.AfterFunc(ctx, func() { stream.Close() })
@@ -133,10 +127,7 @@ func (h *heldViews) open(ctx context.Context, s int) (view rankingView, err erro
 	return view, err
 }
 
-func readView[T, Resp any](ctx context.Context, view rankingView, held *rpc.NodeMethod[heldRequest[T], Resp], unheld sizedMethod[appRequest[T], Resp], r appRequest[T]) (Resp, error) {
-	if view.node == 0 {
-		return unheld.Call(ctx, view.shard, r)
-	}
+func readView[T, Resp any](ctx context.Context, view rankingView, held *rpc.NodeMethod[heldRequest[T], Resp], r appRequest[T]) (Resp, error) {
 	result := held.CallEach(ctx, []rpc.NodeID{view.node}, func(rpc.NodeID) heldRequest[T] { return heldRequest[T]{view.id, r.App, r.Arg} })[0]
 	return result.Resp, result.Err
 }

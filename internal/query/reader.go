@@ -115,6 +115,7 @@ func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.q.noteLosses(ctx, r.q.allShards)
 	sums := make([]int64, len(keys))
 	for _, share := range shares {
 		for i, n := range share {

@@ -85,6 +85,7 @@ func New(cfg Config) *Service {
 		_, err := reach.Call(ctx, s, none{})
 		return err
 	}}
+	q.gate.unheard.tell = rpc.RegisterNode(q.cluster.Calls(), "relays.unheard", q.gate.unheard.note)
 	q.calls = calls{
 		mirrorReads:  q.registerMirrorReads(),
 		appReads:     q.registerAppReads(),

@@ -56,8 +56,9 @@ type sizedMethod[Req, Resp any] struct {
 	turns  *turns
 	effort effort
 	method *rpc.Method[sizedRequest[Req], sizedAnswer[Resp]]
-	usual  func(Req) int         // the bytes that an answer seldom exceeds
-	before func(context.Context) // if set, it runs on the caller's node once a read is admitted
+	usual  func(Req) int // the bytes that an answer seldom exceeds
+	// marks, if set, notes the mirror's gaps on the caller's request.
+	marks *Service
 }
 
 func registerSized[Req, Resp any](q *Service, name string, e effort, usual func(Req) int, read func(store.View, Req, *room) (Resp, error)) sizedMethod[Req, Resp] {
@@ -108,8 +109,9 @@ func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req
 		}
 		defer done()
 	}
-	if m.before != nil {
-		m.before(ctx)
+	if m.marks != nil {
+		m.marks.noteGaps(ctx)
+		defer m.marks.noteLosses(ctx, maps.Keys(reqs))
 	}
 	claim := memory.ClaimOf(ctx)
 	asking := make(map[int]sizedRequest[Req], len(reqs))

@@ -31,6 +31,8 @@ type gate struct {
 
 	late    atomic.Int64
 	outages sync.Map // shard -> outage
+	// unheard marks every read that passes.
+	unheard unheard
 }
 
 // outage is a run of reads that have found a shard without a leader.
@@ -69,7 +71,7 @@ func forEachShard(ctx context.Context, shards iter.Seq[int], fn func(context.Con
 // watched makes a call for a client. A node learns only after some seconds that a shard has stopped, and each read that
 // waits meanwhile keeps a socket. So once too many are late, the next goes on only if its shards answer a trial read.
 func watched[T any](ctx context.Context, g *gate, shards iter.Seq[int], call func(context.Context) (T, error)) (T, error) {
-	if memory.ClaimOf(ctx) == nil {
+	if notesOf(ctx).note(g.unheard.gaps()); memory.ClaimOf(ctx) == nil {
 		return call(ctx)
 	}
 	ctx, cancel := context.WithCancel(ctx)

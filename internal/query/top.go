@@ -47,13 +47,14 @@ type Ranking struct {
 type Top struct {
 	Counters []Counter
 	AsOf     time.Time
+	// Gaps are those that the mirror had then.
+	Gaps Gaps
 }
 
 // rankings are those that a node keeps up to date, for its own callers.
 type rankings struct {
-	shares sizedMethod[appRequest[layers.ShareRange], sharePage]
-	sums   sizedMethod[appRequest[sumsRequest], shareSums]
-	held   *heldViews
+	sums sizedMethod[appRequest[sumsRequest], shareSums]
+	held *heldViews
 	// erasures counts each shard's.
 	erasures func(context.Context) ([]uint32, error)
 	turn     syncx.LongMutex // held for each read, so that all rankings together use one core at most
@@ -90,7 +91,8 @@ type keptRanking struct {
 
 func (q *Service) registerRankings() *rankings {
 	all := newRankings()
-	all.shares = onApp(q, "app.shares", func(r layers.ShareRange) int { return r.Bytes }, readShares)
+	// Only a node of the last release that has yet to hear of its cluster's version asks for this.
+	onApp(q, "app.shares", func(r layers.ShareRange) int { return r.Bytes }, readShares)
 	all.sums = onApp(q, "app.sharesums", usualSumsBytes, readShareSums)
 	all.held = q.registerHeldViews()
 	return all
@@ -144,6 +146,7 @@ func (r *Reader) Top(ctx context.Context, ranking Ranking) (Top, error) {
 		return Top{}, err
 	} else if r.q.rankings.afresh {
 		top, _, err := r.rank(ctx, ref, ranking)
+		notesOf(ctx).note(top.Gaps)
 		return top, err
 	}
 	ranking.Prefix = bytes.Clone(ranking.Prefix)
@@ -176,7 +179,18 @@ func (all *rankings) top(ctx context.Context, key rankingKey, rank rankFunc) (To
 	if err != nil {
 		return Top{}, err
 	}
+	notesOf(ctx).note(top.Gaps)
 	return top.copyFor(ctx)
+}
+
+// gaps returns those of all the rankings that may be served.
+func (all *rankings) gaps() (gaps Gaps) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, kept := range all.kept {
+		gaps |= kept.top.Gaps
+	}
+	return gaps
 }
 
 // copyFor charges the copy to the caller's client, if it has one.

@@ -78,7 +78,7 @@ type fakeRanking struct {
 var errBroken = errors.New("broken")
 
 func (f *fakeRanking) rank(ctx context.Context) (Top, time.Duration, error) {
-	top := Top{[]Counter{{Key: []byte("k"), Value: f.runs.Add(1)}}, time.Now()}
+	top := Top{Counters: []Counter{{Key: []byte("k"), Value: f.runs.Add(1)}}, AsOf: time.Now()}
 	if syncx.Sleep(ctx, f.work); f.broken.Load() {
 		return Top{}, f.work, errBroken
 	}

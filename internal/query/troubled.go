@@ -9,7 +9,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // troubles names the conditions that can be listed, as [Counts] does.
@@ -122,11 +121,8 @@ type RepairQueue struct {
 	More bool `json:"more,omitempty"`
 }
 
-// ToRepair counts what Repairing finds. It counts nothing before [version.Sixth].
+// ToRepair counts what Repairing finds.
 func (q *Service) ToRepair(ctx context.Context, host string) (queue RepairQueue, err error) {
-	if q.cluster.ActiveVersion() < version.Sixth {
-		return queue, nil
-	}
 	shards, err := q.calls.toRepair.CallAll(ctx, host)
 	for _, repos := range shards {
 		queue = RepairQueue{queue.Repos + repos, queue.More || repos == countedRepairs}

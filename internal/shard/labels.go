@@ -16,13 +16,12 @@ func (l *Leader) LabelPlace(labeler string) (labels.Place, error) {
 
 // TakeLabels commits a batch, if it follows the shard's place.
 func (l *Leader) TakeLabels(b labels.Batch) (follows bool, err error) {
-	format := l.log.Version()
-	if b.Place.Mark != 0 && format < version.Sixth { // This node has yet to hear of the raise.
+	if (b.Place.ListedAt != 0 || b.Unverified != nil) && l.log.Version() < version.Seventh { // This node has yet to hear of the raise.
 		return false, nil
 	}
 	for _, part := range b.Parts() {
 		err = l.writeLabels(func(w *store.Writes) (err error) {
-			follows, err = labels.Apply(l.view, w, part, time.Now(), format)
+			follows, err = labels.Apply(l.view, w, part, time.Now())
 			return err
 		})
 		if !follows || err != nil {
@@ -37,7 +36,7 @@ func (l *Leader) eraseLabels(dids []string) error {
 	for len(dids) > 0 {
 		err := l.writeLabels(func(w *store.Writes) error {
 			for ; len(dids) > 0; dids = dids[1:] {
-				if err := labels.Erase(l.view, w, dids[0], l.log.Version()); err != nil || w.Len() >= labels.ErasedAtOnce {
+				if err := labels.Erase(l.view, w, dids[0]); err != nil || w.Len() >= labels.ErasedAtOnce {
 					return err
 				}
 			}

@@ -5,20 +5,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/labels"
 	"github.com/larkfeed/atmirror/internal/labels/labelstest"
 	"github.com/larkfeed/atmirror/internal/query"
-	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/sim"
 )
 
-// See journal/bugs/open-marks-and-salvages.md.
+// See journal/whole-answers.md.
 var openMarkStories = []func(*archived){
-	salvageLacksOnlyAnEmptyShard, countAfterATrackInAWholeMirror,
-	recoveryLacksListedLabels, recoveryFromANamedSalvage, salvageWithAStaleExport,
+	countAfterATrackInAWholeMirror, recoveryLacksListedLabels, recoveryLacksLabelsListedSinceItsBackup, rankingFromBeforeALoadEnds, requestThatReadsAgainMuchLater,
 }
 
 func TestAnswersAreMarkedExactlyWhenTheyAreShort(t *testing.T) {
@@ -30,34 +27,6 @@ func TestOpenMarksChild(t *testing.T) {
 		a.cfg.Shards, a.cfg.Replicas = 3, 1
 		openMarkStories[*from%uint64(len(openMarkStories))](a)
 	})
-}
-
-func (a *archived) expectAnUnmarkedLoss(did string) {
-	time.Sleep(5 * time.Minute)
-	served, gaps := a.isServed(did), a.nodes[0].Gaps()
-	testenv.ExpectFailure(a.t, func(t assert.TestingT) { assert.True(t, served || gaps != 0) })
-}
-
-func salvageLacksOnlyAnEmptyShard(a *archived) {
-	a.cfg.Chosen = true
-	a.found("")
-	var elsewhere []string
-	for _, did := range a.allDIDs() {
-		if a.nodes[0].ShardOf(did) != a.nodes[0].ShardOf(a.did(0)[0]) {
-			elsewhere = append(elsewhere, did)
-		}
-	}
-	require.NoError(a.t, a.nodes[0].Track(a.ctx, elsewhere))
-	a.awaitServed(elsewhere...)
-	exported, err := a.nodes[0].Orders(a.ctx, "", 1000)
-	require.NoError(a.t, err)
-	a.loseShardOf(0, "")
-	a.cfg.Exclusions = exported.Exclusions
-	a.salvageAndRestore()
-	a.awaitServed(elsewhere...)
-	time.Sleep(5 * time.Minute)
-	gaps := a.nodes[0].Gaps().Names()
-	testenv.ExpectFailure(a.t, func(t assert.TestingT) { assert.NotContains(t, gaps, "loss") })
 }
 
 func countAfterATrackInAWholeMirror(a *archived) {
@@ -81,7 +50,7 @@ func countAfterATrackInAWholeMirror(a *archived) {
 	atOnce := mark()
 	time.Sleep(time.Second)
 	require.Equal(a.t, "unloaded", mark())
-	testenv.ExpectFailure(a.t, func(t assert.TestingT) { assert.Equal(t, "unloaded", atOnce) })
+	require.Equal(a.t, "unloaded", atOnce)
 }
 
 func recoveryLacksListedLabels(a *archived) {
@@ -98,48 +67,82 @@ func recoveryLacksListedLabels(a *archived) {
 	labeler.Behave(labelstest.Habits{Lists: true})
 	a.cfg.Labelers = []string{labeler.DID}
 	a.found("")
-	served := 0
-	answers := func() bool {
-		found, err := a.nodes[0].FindLabels(a.ctx, labels.Query{Starts: []string{""}, Limit: 1000})
-		served = len(found.Labels)
-		return err == nil && a.nodes[0].Gaps() == 0
-	}
-	hasAll := func() bool { return answers() && served == streamed+1 }
-	a.within(10*time.Minute, "the listed label", hasAll)
+	a.awaitLabels(streamed + 1)
 	order := a.loseShardOf(0, "")
 	order.Exclusions = &query.Exclusions{}
 	a.recoverWhole(order)
-	a.within(10*time.Minute, "an answer", answers)
-	first := served
-	a.within(10*time.Minute, "the listed label", hasAll)
-	testenv.ExpectFailure(a.t, func(t assert.TestingT) { assert.Equal(t, streamed+1, first) })
+	require.Equal(a.t, streamed+1, a.awaitLabels(0))
 }
 
-func recoveryFromANamedSalvage(a *archived) {
-	a.cfg.Chosen = true
-	a.found("")
-	require.NoError(a.t, a.nodes[0].Track(a.ctx, a.allDIDs()))
-	a.awaitServed(a.allDIDs()...)
-	order := a.loseShardOf(0, folder)
-	order.Exclusions = &query.Exclusions{}
-	a.salvageNow()()
-	a.recoverWhole(order)
-	a.expectAnUnmarkedLoss(a.did(0)[0])
-}
-
-func salvageWithAStaleExport(a *archived) {
-	a.cfg.Chosen = true
+// recoveryLacksLabelsListedSinceItsBackup goes on in the same run of the stream, so nothing else has the listing read again.
+func recoveryLacksLabelsListedSinceItsBackup(a *archived) {
+	outside := a.net.Process(worldMachine)
+	a.t.Cleanup(outside.End)
+	labeler := labelstest.Start(a.t, outside)
+	labeler.Behave(labelstest.Habits{Lists: true})
+	labeler.Send(labelstest.Label{URI: a.did(0)[0], Val: "streamed"})
+	a.cfg.Labelers = []string{labeler.DID}
 	a.found("")
 	a.awaitBalance()
-	repos := a.reposAwayFromTheFirstNode(2)
-	early, late := a.did(repos[0]), a.did(repos[1])
-	require.NoError(a.t, a.nodes[0].Track(a.ctx, early))
-	exported, err := a.nodes[0].Orders(a.ctx, "", 1000)
-	require.NoError(a.t, err)
+	repo := a.reposAwayFromTheFirstNode(1)[0]
+	a.awaitLabels(1)
+	a.save()
+	for i := range 200 {
+		labeler.Send(labelstest.Label{URI: a.did(repo)[0], Val: fmt.Sprint("v", i)})
+	}
+	labeler.SendSpoilt(func([]byte) []byte { return []byte("\xff") }, labelstest.Label{URI: a.did(repo)[0], Val: "listed"})
+	labeler.Send(labelstest.Label{URI: a.did(repo)[0], Val: "last"})
+	a.awaitLabels(203)
+	order := a.loseShardOf(repo, folder)
+	order.Exclusions = &query.Exclusions{}
+	a.recoverWhole(order)
+	require.Equal(a.t, 203, a.awaitLabels(0))
+}
+
+// awaitLabels returns the size of the first unmarked answer that has so many.
+func (a *archived) awaitLabels(least int) (served int) {
+	a.within(10*time.Minute, "an answer about labels", func() bool {
+		found, err := a.nodes[0].FindLabels(a.ctx, labels.Query{Starts: []string{""}, Limit: 1000})
+		served = len(found.Labels)
+		return err == nil && a.nodes[0].Gaps() == 0 && served >= least
+	})
+	return served
+}
+
+func rankingFromBeforeALoadEnds(a *archived) {
+	a.size, a.cfg.Chosen = 1, true
+	a.found("")
+	require.NoError(a.t, a.world.Inject(sim.Fault{Kind: "host-down", Host: "all", For: sim.Duration(5 * time.Second)}))
 	require.NoError(a.t, a.nodes[0].Track(a.ctx, a.allDIDs()))
-	a.awaitServed(a.allDIDs()...)
-	a.loseShardOf(repos[0], "")
-	a.cfg.Exclusions = exported.Exclusions
-	a.salvageAndRestore()
-	a.expectAnUnmarkedLoss(late[0])
+	reader, unmarked := a.nodes[0].Reader("hoard"), map[int64]bool{}
+	var whole int64
+	for end, keep := time.Now().Add(10*time.Minute), 100; keep > 0; time.Sleep(50 * time.Millisecond) {
+		require.True(a.t, time.Now().Before(end))
+		ctx, before := query.NotingGaps(a.ctx), a.nodes[0].Partial(a.ctx)
+		top, err := reader.Top(ctx, query.Ranking{Prefix: []byte("records"), Size: 1})
+		require.NoError(a.t, err)
+		if whole = 0; len(top.Counters) > 0 {
+			whole = top.Counters[0].Value
+		}
+		if query.GapsOf(ctx) == 0 || before == 0 || top.Gaps == 0 {
+			unmarked[whole], keep = true, keep-1
+		}
+	}
+	require.Equal(a.t, map[int64]bool{whole: true}, unmarked, "the unmarked rankings")
+	require.Positive(a.t, whole)
+}
+
+func requestThatReadsAgainMuchLater(a *archived) {
+	a.size, a.cfg.Chosen = 1, true
+	a.found("")
+	require.NoError(a.t, a.world.Inject(sim.Fault{Kind: "host-down", Host: "all"}))
+	a.within(time.Minute, "a whole answer", func() bool { return a.nodes[0].Gaps() == 0 })
+	ctx := query.NotingGaps(a.ctx)
+	for _, want := range []string{"", "unloaded"} {
+		_, err := a.nodes[0].Reader("hoard").Sum(ctx, [][]byte{[]byte("records")})
+		require.NoError(a.t, err)
+		require.Equal(a.t, want, query.GapsOf(ctx).String())
+		require.NoError(a.t, a.nodes[0].Track(a.ctx, a.did(0)))
+		time.Sleep(time.Second)
+	}
 }

@@ -11,11 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 type story struct {
@@ -35,7 +34,7 @@ func TestStories(t *testing.T) {
 	}
 }
 
-func TestATakedownHoldsWhileTheRelayAnswersNothing(t *testing.T) {
+func TestAnswersAreMarkedWhileARelayHidesItsTakedowns(t *testing.T) {
 	t.Parallel()
 	out, err := play(t.Context(), os.Args[0], "TestMuteRelayChild", 0, t.TempDir())
 	require.NoError(t, err, "%s", out)
@@ -51,7 +50,18 @@ func TestMuteRelayChild(t *testing.T) {
 			m.promised(func() error { return m.differs(p) })
 		}
 		time.Sleep(10 * time.Minute)
-		testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, m.differs(m.people[0])) })
+		marks := func() string {
+			ctx := query.NotingGaps(ctx)
+			_, err := m.node.ShownRepo(ctx, m.people[0].DID)
+			require.NoError(t, err)
+			return query.GapsOf(ctx).String()
+		}
+		require.Equal(t, "takedowns", marks())
+		require.Contains(t, m.node.Gaps().Names(), "takedowns")
+		m.with(func() { clear(m.relays[0].fails) })
+		m.converge()
+		time.Sleep(time.Minute)
+		require.Empty(t, marks())
 	})
 }
 

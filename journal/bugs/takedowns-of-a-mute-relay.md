@@ -11,4 +11,7 @@ Every server gives the same replies in both. In one the account must not be serv
 No mirror can do both. Refusing to load would let one dead relay of several stop every first load, for the sake of the few accounts that only it objects to.
 So the mirror loads, raises `TakedownsUnknown`, and hides the account when the relay answers.
 
-**Test.** `virtual.TestStories`: "a relay is asked only about what it has not listed since the gap". `virtual.TestATakedownHoldsWhileTheRelayAnswersNothing` is expected to fail.
+**Test.** `virtual.TestStories`: "a relay is asked only about what it has not listed since the gap". `virtual.TestAnswersAreMarkedWhileARelayHidesItsTakedowns`.
+
+**Answers now say so.** Only a node that asks the relay knows that it is mute, so it tells the others each second, and every read is marked `takedowns` for 15 s. Nothing is sent while the relays answer.
+The relay's shared state could not carry this: its `Failing` is also set in a mirror that never reads the list.

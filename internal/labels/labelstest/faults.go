@@ -20,6 +20,8 @@ type Habits struct {
 	Lists, ListFails bool
 	// Oldest is how many frames the stream no longer has.
 	Oldest int
+	// Replays, if set, is the most old frames that a connection gets. It then goes on with new ones.
+	Replays int
 	// Delay, if set, says how long to wait before sending a frame.
 	Delay func(seq int) time.Duration
 }
@@ -36,6 +38,14 @@ func (l *Labeler) GoBack(frames int) {
 func (l *Labeler) SendSpoilt(spoil func(frame []byte) []byte, labels ...Label) {
 	l.update(func() { l.frames = append(l.frames, spoil(l.frameLocked(labels))) })
 }
+
+// Skip leaves out so many numbers.
+func (l *Labeler) Skip(numbers int) {
+	l.update(func() { l.frames = append(l.frames, make([][]byte, numbers)...) })
+}
+
+// Connections counts those that it has accepted.
+func (l *Labeler) Connections() int { return int(l.accepted.Load()) }
 
 // list gives short pages, with a cursor unless they are empty.
 func (l *Labeler) list(w http.ResponseWriter, r *http.Request) {

@@ -42,6 +42,7 @@ type Labeler struct {
 	listed     []Label
 	habits     Habits
 	connected  atomic.Int32
+	accepted   atomic.Int32
 	down       bool
 	hangUps    int
 	changed    syncx.Broadcast
@@ -131,6 +132,7 @@ func (l *Labeler) subscribe(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
+	l.accepted.Add(1)
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	var pings <-chan time.Time
@@ -152,7 +154,7 @@ func (l *Labeler) subscribe(w http.ResponseWriter, r *http.Request) {
 		sent = habits.Oldest
 		_ = conn.WriteMessage(websocket.BinaryMessage, []byte("\xa2\x61t\x65#info\x62op\x01\xa1\x64name\x6eOutdatedCursor")) // The next write fails too.
 	}
-	for since := -1; ctx.Err() == nil; {
+	for since, replay, replayed := -1, true, 0; ctx.Err() == nil; replay = false {
 		l.mu.Lock()
 		changed, frames, down, hangUps := l.changed.Wait(), l.frames, l.down, l.hangUps
 		l.mu.Unlock()
@@ -163,6 +165,11 @@ func (l *Labeler) subscribe(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		for ; sent < len(frames); sent++ {
+			if replay && frames[sent] != nil && habits.Replays > 0 {
+				if replayed++; replayed > habits.Replays {
+					continue
+				}
+			}
 			if habits.Delay != nil && !syncx.Sleep(ctx, habits.Delay(sent+1)) {
 				return
 			} else if frames[sent] != nil && conn.WriteMessage(websocket.BinaryMessage, frames[sent]) != nil {
