@@ -11,6 +11,8 @@ type Freshness struct {
 	// Known counts the repos that the mirror has heard of, and Unloaded those of them that have yet to get their first load.
 	Known    int64 `json:"known"`
 	Unloaded int64 `json:"unloaded"`
+	// Inactive counts those that are hidden or deleted, and so in no answer.
+	Inactive int64 `json:"inactive"`
 	// Unreachable is about how many of the unloaded cannot be loaded now, since their hosts are down or fail to give them.
 	Unreachable int64 `json:"unreachable"`
 	// Behind counts the loaded repos that are known to lack a commit. Overdue counts those of them that have been
@@ -39,7 +41,7 @@ func (e *Engine) Freshness(ctx context.Context) (Freshness, error) {
 		dropped = append(dropped, h.Host)
 	}
 	return Freshness{
-		Known: progress.Known, Unloaded: progress.Pending + progress.Failing, Unreachable: stale.Stranded(progress.Pending) + progress.Failing,
+		Known: progress.Known, Inactive: progress.Inactive, Unloaded: progress.Pending + progress.Failing, Unreachable: stale.Stranded(progress.Pending) + progress.Failing,
 		Behind: stale.Behind, Overdue: stale.Overdue, BehindSeconds: stale.OldestSeconds, DroppedHosts: dropped,
 		Live: stale.Live, Changing: progress.Kept.Changing,
 	}, err

@@ -62,7 +62,7 @@ var rules = []struct {
 	{"ReposBehind", Critical, checkReposBehind},
 	{"LabelsBehind", Critical, checkLabelers},
 	{"Unavailable", Critical, func(s *Status, raise raiser) {
-		raise(len(s.unread) > 0, "some shards do not answer, so these could not be read: %s", strings.Join(s.unread, ", "))
+		raise(len(s.Unread) > 0, "some shards do not answer, so these could not be read: %s", strings.Join(slices.Sorted(maps.Keys(s.Unread)), ", "))
 	}},
 	{"DiskFull", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(n.Disk.DiskFull, "node %s is out of disk space, and takes no writes", name)
@@ -141,10 +141,14 @@ var rules = []struct {
 		if h, r := s.Hosts, s.Repos; h != nil && r != nil {
 			stranded := min(h.Stranded, r.Pending+r.Failing)
 			raise(100*stranded > r.Known, "%d of %d hosts are unreachable, so about %d repos cannot be loaded", h.Unreachable, h.Total, stranded)
+			var loaded int64
 			for _, host := range h.Hosts {
-				raise(r.Kept.ToFetch > 0 && host.State == "unreachable" && host.Mirrored.Synchronized+host.Mirrored.Behind > 0,
-					"%s is unreachable, so the added collections cannot be fetched from it", host.Host)
+				if its := host.Mirrored.Synchronized + host.Mirrored.Behind; host.State == "unreachable" && its > 0 {
+					loaded += its
+					raise(r.Kept.ToFetch > 0, "%s is unreachable, so the added collections cannot be fetched from it", host.Host)
+				}
 			}
+			raise(100*loaded > r.Known, "%d of %d hosts are unreachable, so %d loaded repos or more cannot be checked or repaired", h.Unreachable, h.Total, loaded)
 		}
 	}},
 	{"ReposParked", Warning, func(s *Status, raise raiser) {

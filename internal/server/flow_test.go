@@ -49,3 +49,14 @@ func TestDroppedHostsAreNamedOnceAndAlertOnlyIfTheyMatter(t *testing.T) {
 	require.False(t, s.Staleness.Live)
 	require.Equal(t, []Alert{{"HostsDropped", Warning, "the relays have dropped pds, whose own stream cannot be read (refused)"}}, alerts(s))
 }
+
+func TestLoadedReposOnUnreachableHostsAndLateConsumersAreAlerts(t *testing.T) {
+	s := &Status{Repos: new(query.Progress), Hosts: &Hosts{Hosts: make([]Host, 2)}, Consumers: make([]Consumer, 1)}
+	s.Repos.Known, s.Hosts.Hosts[0].Mirrored.Synchronized, s.Hosts.Hosts[1].Mirrored.Synchronized = 1000, 995, 5
+	s.Hosts.Hosts[1].State, s.Consumers[0].State, s.Consumers[0].Behind = "unreachable", "behind", 70
+	require.Empty(t, alerts(s))
+	s.Hosts.Hosts[0].State, s.Consumers[0].Behind = "unreachable", 480
+	raised := alerts(s)
+	require.Len(t, raised, 2)
+	require.Equal(t, []string{"ConsumerBehind", "HostsUnreachable"}, []string{raised[0].Name, raised[1].Name})
+}

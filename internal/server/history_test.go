@@ -136,7 +136,10 @@ func TestLagIsNotGivenWhereItWouldMislead(t *testing.T) {
 	require.Equal(t, "no commits", why(1, reading(0, 0, true)))
 	require.Empty(t, why(2, reading(0, 5, true)))
 	require.Equal(t, "no relay", why(3, reading(0, 5, false)))
-	stuck := reading(0, 5, true)
+	direct := reading(0, 9, false)
+	direct.Resp.HostStreams = 2
+	require.Empty(t, why(4, direct), "the hosts' own streams bring commits")
+	stuck := reading(0, 9, true)
 	stuck.Resp.OldestSeconds = 20
 	require.Equal(t, "stalled", why(30, stuck))
 }

@@ -60,7 +60,7 @@ func TestAnOperatorFindsTroubleOnThePage(t *testing.T) {
 	b.Enter("#query", "at://"+behind[0]+"/app.bsky.feed.post/3k")
 	b.Await(shows("detail", "desynchronized"))
 	b.Click("#detail button")
-	b.Await(shows("detail", "Resync did not") + " && " + shows("detail", "501"))
+	b.Await(shows("detail", "Resync has not") + " && " + shows("detail", "501"))
 
 	require.NoError(t, m.Net.Inject(sim.Fault{Kind: "host-down", Host: "0"}))
 	b.Eval(fmt.Sprintf(`fetch("/v1/hosts/resync?host=%s", {method: "POST"}).then(() => "")`, host.URL))

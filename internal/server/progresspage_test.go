@@ -25,6 +25,10 @@ import (
 
 // openStatus opens the page on a status that the test sets.
 func openStatus(t *testing.T, first server.Status) (*testenv.Browser, func(server.Status)) {
+	return openStatusWith(t, first, nil)
+}
+
+func openStatusWith(t *testing.T, first server.Status, routes map[string]httpjson.Handler) (*testenv.Browser, func(server.Status)) {
 	var status atomic.Pointer[server.Status]
 	set := func(s server.Status) {
 		s.Alerts = []server.Alert{}
@@ -35,6 +39,9 @@ func openStatus(t *testing.T, first server.Status) (*testenv.Browser, func(serve
 	mux.Handle("/", http.FileServer(http.Dir("web")))
 	mux.Handle("/v1/status", httpjson.Handler(func(*http.Request) (any, error) { return status.Load(), nil }))
 	mux.Handle("/v1/history", httpjson.Handler(func(*http.Request) (any, error) { return []server.Point{}, nil }))
+	for path, handler := range routes {
+		mux.Handle(path, handler)
+	}
 	node := httptest.NewServer(mux)
 	t.Cleanup(node.Close)
 	b := testenv.StartBrowser(t)

@@ -2,7 +2,7 @@ package server
 
 import (
 	"context"
-	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -46,8 +46,10 @@ type Status struct {
 	Cluster   cluster.Status        `json:"cluster"`
 	Nodes     map[string]NodeStats  `json:"nodes"`
 
-	apps   []query.AppVersion
-	unread []string
+	// Unread has the error of each part that could not be read.
+	Unread map[string]string `json:"unread,omitempty"`
+
+	apps []query.AppVersion
 }
 
 // NodeStats is one node's counters.
@@ -99,7 +101,7 @@ func (s *Server) statusRoutes() {
 func (s *Server) status(ctx context.Context) *Status {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	st := &Status{}
+	st := &Status{Unread: map[string]string{}}
 	parts := []struct {
 		name string
 		read func() error
@@ -144,7 +146,7 @@ func (s *Server) status(ctx context.Context) *Status {
 	wg.Wait()
 	for _, part := range parts {
 		if part.err != nil {
-			st.unread = append(st.unread, fmt.Sprintf("%s (%v)", part.name, part.err))
+			st.Unread[part.name] = part.err.Error()
 		}
 	}
 	if st.Repos != nil && st.Hosts != nil { // A host's owner knows only of the repos that the host has listed.
@@ -162,8 +164,9 @@ func (s *Server) status(ctx context.Context) *Status {
 // whyLagIsUnknown looks for what lag leaves out, since it times only commits from their arrival on.
 func whyLagIsUnknown(s *Status) string {
 	var oldest float64
+	direct := s.Now.LagP99 > 0 && slices.ContainsFunc(slices.Collect(maps.Values(s.Nodes)), func(n NodeStats) bool { return n.HostStreams > 0 })
 	for _, n := range s.Nodes {
-		if !slices.ContainsFunc(n.Streams, firehose.Status.Works) {
+		if !slices.ContainsFunc(n.Streams, firehose.Status.Works) && !direct {
 			return "no relay"
 		} else if n.StreamLateSeconds > promisedLag {
 			return "stream late"

@@ -7,7 +7,8 @@ import { api, button, byID, duration, el, fill, keepFresh, keyed, link, meter, n
  * @typedef {number | null} Count is null if the mirror does not keep such records
  * @typedef {{likes: Count, reposts: Count}} Reactions
  * @typedef {{kind: string, did: string, uri: string, reply?: Post}} Reaction
- * @typedef {{top: Post[], topAsOf?: string, latest: Post[], hashtags: {tag: string, posts: number}[], sampled: number}} FrontPage
+ * @typedef {{top: Post[], topAsOf?: string, latest: Post[], hashtags: {tag: string, posts: number}[], sampled: number, partial?: string[]}} FrontPage
+ * @typedef {{collections: Record<string, Count>, partial?: string[]}} Totals
  * @typedef {{did: string, handle?: string, handleCheck?: "verified" | "invalid" | "unchecked", displayName?: string, description?: string, records: number, followers: Count, posts?: Post[], morePosts?: boolean, partial?: string[]}} Account
  */
 
@@ -18,6 +19,27 @@ const maxResults = 1000;
 const maxPages = 5;
 const noPostsKept = "This mirror keeps no posts.";
 const beingRanked = "The ranking is still being made.";
+
+/** @type {(answer: {partial?: string[]}) => boolean} */
+const isUnfetched = ({ partial }) => Boolean(partial?.some((why) => ["unloaded", "collections", "loss"].includes(why)));
+
+/** @type {(asOf: string | undefined, answer: {partial?: string[]}) => string} */
+const ranked = (asOf, answer) => `Ranked ${when(asOf)}${isUnfetched(answer) ? ", when not all was fetched" : ""}.`;
+
+/** @type {(collections: string[]) => Promise<Totals>} */
+const count = (collections) => api("/larkfeed/counts", { collections });
+
+/**
+ * Says why a list of something is empty.
+ * @param {keyof totals} kind
+ * @param {{partial?: string[]}} answer
+ * @param {string} none for a whole answer
+ * @returns {Promise<string>}
+ */
+async function whyEmpty(kind, answer, none) {
+  if ((await count([totals[kind]])).collections[totals[kind]] === null) return `This mirror keeps no ${kind}.`;
+  return isUnfetched(answer) ? `None so far: the ${kind} are not all fetched yet.` : none;
+}
 
 /**
  * The reader's place, which is kept in the browser's history for Back and reload: the cursor
@@ -141,23 +163,27 @@ const figure = (n) => (n === null ? "–" : number(n));
 async function frontView(front, latest) {
   const tabs = [link("#", "Trending"), link("#latest", "Latest")];
   tabs[Number(latest)].ariaCurrent = "page";
-  if (latest) return [el("nav", ...tabs), ...(await postList(front.latest, "Nothing yet. Posts appear here as the live stream brings them."))];
+  const posts = latest ? front.latest : front.top;
+  const empty = posts.length ? "" : latest ? await whyEmpty("posts", {}, "Nothing yet. Posts appear here as the live stream brings them.")
+    : front.topAsOf ? await whyEmpty("posts", front, "Nothing that the mirror holds has trended in the last hour.") : beingRanked;
   return [
     el("nav", ...tabs),
-    ...(await postList(front.top, front.topAsOf ? "Nothing that the mirror holds has trended in the last hour." : beingRanked)),
-    front.top.length > 0 && el("div.more", note(`By the accounts that liked or reposted them in the last hour. Ranked ${when(front.topAsOf)}.`)),
+    ...(await postList(posts, empty)),
+    !latest && posts.length > 0 && el("div.more", note(`By the accounts that liked or reposted them in the last hour. ${ranked(front.topAsOf, front)}`)),
   ];
 }
 
 /** @returns {Promise<void>} */
 async function showFollowed() {
-  /** @type {{accounts: {did: string, followers: number}[], asOf?: string}} */
-  const { accounts, asOf } = await api("/larkfeed/followed");
+  /** @type {{accounts: {did: string, followers: number}[], asOf?: string, partial?: string[]}} */
+  const answer = await api("/larkfeed/followed");
+  const { accounts, asOf } = answer;
+  const remark = !asOf ? beingRanked : accounts.length ? ranked(asOf, answer) : await whyEmpty("follows", answer, "None that the mirror holds.");
   fill("followed",
     ...accounts.map(({ did, followers }) => keyed(did, el("div",
       el("div.leader", link(place("account", did), el("span.mono", did)), el("span.muted", number(followers))),
       meter(followers / accounts[0].followers)))),
-    note(!asOf ? beingRanked : accounts.length ? `Ranked ${when(asOf)}.` : "None that the mirror holds."));
+    note(remark));
 }
 
 /**
@@ -201,13 +227,14 @@ function moreButton(at, listed, cursor, visible = listed) {
  */
 async function searchView(q, at) {
   let keepsNone = false;
-  /** @type {{posts: Post[], cursor?: string}} */
+  /** @type {{posts: Post[], cursor?: string, partial?: string[]}} */
   const found = await fetchList("/larkfeed/search", { q }, "posts", at).catch((/** @type {Error} */ error) => {
     if (error.name !== "CollectionNotMirrored") throw error;
     keepsNone = true;
     return { posts: [] };
   });
-  const empty = keepsNone ? noPostsKept : found.cursor ? "No recent post has all of this." : "No post has all of this.";
+  const empty = keepsNone ? noPostsKept : isUnfetched(found) ? "None so far: the posts are not all fetched yet."
+    : found.cursor ? "No recent post has all of this." : "No post has all of this.";
   return [
     el("h2", `Posts with “${q}”`),
     found.posts.length > 0 && el("div.newer", button("Show newer posts", revisit)),
@@ -224,11 +251,11 @@ async function searchView(q, at) {
  * @returns {Promise<Child[]>}
  */
 async function reactionsView(uri, kind, at) {
-  /** @type {{post?: Post, totals: Record<string, Count>, reactions: Reaction[], cursor?: string}} */
+  /** @type {{post?: Post, totals: Record<string, Count>, reactions: Reaction[], cursor?: string, partial?: string[]}} */
   const found = await fetchList("/larkfeed/reactions", { post: uri, kind }, "reactions", at);
   const tabs = Object.entries({ "": "All", like: "Likes", repost: "Reposts", reply: "Replies" }).map(([name, label]) =>
     Object.assign(link(reactionsPlace(uri, name), name ? `${label} ${figure(found.totals[name])}` : label), { ariaCurrent: name === kind ? "page" : null }));
-  const partial = kind ? found.totals[kind] === null : Object.values(found.totals).includes(null);
+  const unkept = kind ? found.totals[kind] === null : Object.values(found.totals).includes(null);
   // An account may have many likes of one post. It counts once, so it is shown once.
   const once = [...Map.groupBy(found.reactions, (r) => (r.reply ? r.uri : `${r.kind} ${r.did}`)).values()].map(([newest]) => newest);
   const cards = once.map(({ kind, uri, reply }) => (reply
@@ -237,7 +264,8 @@ async function reactionsView(uri, kind, at) {
   return [
     ...(await postList(found.post ? [found.post] : [], "This post is deleted or hidden, or is not in the mirror.")),
     el("nav", ...tabs),
-    cards.length > 0 ? el("div.newer", button("Show newer reactions", revisit)) : note(partial ? "None that this mirror keeps." : "Nobody yet."),
+    cards.length > 0 ? el("div.newer", button("Show newer reactions", revisit)) : note(unkept ? "None that this mirror keeps."
+      : isUnfetched(found) ? "None so far: the reactions are not all fetched yet." : "Nobody yet."),
     ...cards,
     moreButton(at, found.reactions.length, found.cursor, cards.length),
   ];
@@ -265,18 +293,17 @@ async function accountView(name) {
 
 /**
  * @param {FrontPage} front
- * @returns {Promise<void>}
+ * @param {Totals} counted
+ * @returns {void}
  */
-async function showSidebar(front) {
-  /** @type {{collections: Record<string, Count>}} */
-  const { collections } = await api("/larkfeed/counts", { collections: Object.values(totals) });
+function showSidebar(front, { collections }) {
   fill("totals", ...Object.entries(totals).map(([name, nsid]) => el("div",
     el("div.figure", figure(collections[nsid])), el("div.muted", collections[nsid] === null ? `${name} not kept` : name))));
   fill("hashtags",
     ...front.hashtags.map(({ tag, posts }) => keyed(tag, el("div",
       el("div.tag", link(place("q", `#${tag}`), `#${tag}`), el("span.muted", number(posts))),
       meter(posts / front.hashtags[0].posts)))),
-    note(front.hashtags.length ? `In the latest ${number(front.sampled)} posts.` : "None in the latest posts."));
+    note(front.hashtags.length ? `In the latest ${number(front.sampled)} posts.` : collections[totals.posts] === null ? noPostsKept : "None in the latest posts."));
 }
 
 /** @returns {void} */
@@ -321,17 +348,20 @@ function showSoon() {
 
 /**
  * Says what the counts are of.
+ * @param {Promise<Totals>} counted
  * @returns {Promise<string | void>} why the page is not live, if it is not
  */
-async function showFreshness() {
-  /** @type {{known: number, unloaded: number, unreachable: number, overdue: number, behind_s: number, dropped_hosts?: string[], live: boolean, changing: boolean}} */
-  const { known, unloaded, unreachable, overdue, behind_s: behind, dropped_hosts: dropped, live, changing } = await api("/larkfeed/freshness");
+async function showFreshness(counted) {
+  /** @type {{known: number, inactive: number, unloaded: number, unreachable: number, overdue: number, behind_s: number, dropped_hosts?: string[], live: boolean, changing: boolean}} */
+  const { known, inactive, unloaded, unreachable, overdue, behind_s: behind, dropped_hosts: dropped, live, changing } = await api("/larkfeed/freshness");
   const loading = !known || unloaded - unreachable > known / 100;
-  const loaded = `${number(known - unloaded)} of the ${number(known)} accounts that it knows of`;
+  const loaded = `${number(known - inactive - unloaded)} of the ${number(known - inactive)} active accounts that it knows of`;
+  const doubts = (await counted.catch(() => ({ partial: ["unknown"] }))).partial?.filter((why) => !(unloaded && why === "unloaded"));
   fill("exactness", changing ? "The mirror is changing which collections it keeps, so counts and lists are incomplete."
     : loading ? `The mirror is still loading: these counts are of ${loaded}.`
+    : doubts?.length ? `The mirror cannot vouch for these counts just now (${doubts.join(", ")}).`
     : unloaded ? `The mirror has been able to load ${loaded}. These counts are exact for those.`
-    : `Every count is exact for the ${number(known)} accounts that the mirror holds, and comes from records whose signatures it has checked.`,
+    : `Every count is exact for the ${number(known - inactive)} accounts that the mirror serves, and comes from records whose signatures it has checked.`,
   overdue > 0 && ` The latest activity of ${number(overdue)} of the accounts is missing, by up to ${duration(behind)}.`,
   dropped && ` No relay carries ${dropped[0]}${dropped.length > 1 ? " and some other hosts" : ""} just now, so accounts there may be late.`);
   return [changing ? "changing collections" : loading && "still loading", !live && "not live"].filter(Boolean).join(", ");
@@ -339,8 +369,9 @@ async function showFreshness() {
 
 /** @returns {Promise<string | void>} */
 async function refresh() {
-  const front = api("/larkfeed/top");
-  const [notLive] = await Promise.all([showFreshness(), showView(front), front.then(showSidebar), showFollowed()]);
+  const [front, counted] = [api("/larkfeed/top"), count(Object.values(totals))];
+  const sidebar = Promise.all([front, counted]).then(([top, all]) => showSidebar(top, all));
+  const [notLive] = await Promise.all([showFreshness(counted), showView(front), sidebar, showFollowed()]);
   return notLive;
 }
 
@@ -353,8 +384,10 @@ function arrive() {
   scrollTo(0, 0);
 }
 
-onSearch((text) => {
-  const repo = repoOf(text);
+onSearch(async (text) => {
+  // Words such as "node.js" look like a handle too.
+  const isAccount = repoOf(`@${text}`) === `@${text}` && await api(`/larkfeed/accounts/${text}`).then(() => true, () => false);
+  const repo = isAccount ? text : repoOf(text);
   if (repo && text.includes(`/${totals.posts}/`)) return reactionsPlace(text.replace(/\/*([?#].*)?$/, ""));
   return repo ? place("account", repo) : text && place("q", text);
 });

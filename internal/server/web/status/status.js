@@ -11,7 +11,7 @@ import { chart } from "./chart.js";
  * @typedef {{total: number, listing: number, unreachable: number, hosts: Host[], cursor?: string, repairing?: boolean, to_repair?: {repos: number, more?: boolean}}} Hosts
  * @typedef {{name: string, state: string, error?: string, leads: number, replicas: number}} Member
  * @typedef {{shard: number, leader?: string, wanted: string[], voters?: string[], behind?: string[]}} Shard
- * @typedef {{backfill_paused?: string, pace: {late_s: number, share_cores: number, used_cores: number, overloaded?: boolean}, fetch_failures: number, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
+ * @typedef {{started: string, backfill_paused?: string, pace: {late_s: number, share_cores: number, used_cores: number, overloaded?: boolean}, fetch_failures: number, data_bytes: number, disk: {freeBytes: number}, streams: {connected: boolean}[]}} NodeStats
  * @typedef {{name: string, backlog_bytes: number, behind_seconds: number, acked_at?: string, connections?: Record<string, number>, state: string, log_used: number, detail: string, collections?: string[]}} Consumer
  * @typedef {{collections?: string[], changes: number, changing: boolean, checked: number, to_fetch: number, waiting_for?: string}} Kept
  * @typedef {{live: boolean, active: number, behind: number, waiting_commits: number, overdue: number, oldest_s: number, why?: string, dropped_hosts: {summary?: string}}} Staleness
@@ -80,7 +80,9 @@ const percent = (share) => `${Math.floor(1000 * share) / 10}%`;
  */
 function showActivity(s, history) {
   const critical = s.alerts.some((a) => a.severity === "critical");
-  fill("health", pill(critical ? "needs attention" : s.alerts.length ? "has warnings" : "healthy", !s.alerts.length, critical ? "bad" : "warn"));
+  const late = s.consumers?.some((c) => c.state === "behind" || (c.state === "away" && c.backlog_bytes > 0));
+  const trouble = critical ? "needs attention" : s.alerts.length ? "has warnings" : late && "consumers behind";
+  fill("health", pill(trouble || "healthy", !trouble, critical ? "bad" : "warn"));
   fill("alerts", ...s.alerts.map((a) => el(a.severity === "critical" ? "div.alert.bad" : "div.alert.warn", el("b", a.name), a.message)));
   /** @type {(title: string, key: keyof Point, format: (n: number) => string, instead?: string) => HTMLElement} */
   const plot = (title, key, format, instead) => chart(title, instead ?? format(s.now[key] ?? 0), history.map((p) => [p.t, p[key]]), format);
@@ -130,7 +132,7 @@ function stalenessView(s) {
   ];
 }
 
-/** The pace of a change of collections is taken over so many seconds. */
+/** The pace of a change of collections is taken over so many seconds. It has none once it has stood still for the least. */
 const paceSeconds = { least: 10, most: 120 };
 
 /**
@@ -141,14 +143,18 @@ let refetches = [];
 
 /**
  * @param {Kept} kept
+ * @param {Host[]} hosts
  * @returns {string}
  */
-function describeChange({ changes: change, checked, to_fetch: left }) {
+function describeChange({ changes: change, checked, to_fetch: left }, hosts) {
   if (checked < 1) return `${Math.floor(100 * checked)}% of the repos checked, ${number(left)} found so far to fetch again`;
   const seconds = performance.now() / 1000;
   refetches = [...refetches.filter((r) => r.change === change && seconds - r.seconds <= paceSeconds.most), { change, seconds, left }];
   const [took, fetched] = [seconds - refetches[0].seconds, refetches[0].left - left];
-  const finish = took >= paceSeconds.least && fetched > 0 ? `which takes about ${duration(left * took / fetched)} at the present pace` : "with no finish time just now";
+  const still = refetches.some((r) => r.left === left && seconds - r.seconds >= paceSeconds.least);
+  const down = hosts.find((h) => h.state === "unreachable" && h.mirrored.synchronized + h.mirrored.behind > 0);
+  const finish = down ? `with no finish time while ${down.host} is unreachable`
+    : took >= paceSeconds.least && fetched > 0 && !still ? `which takes about ${duration(left * took / fetched)} at the present pace` : "with no finish time just now";
   return `${number(left)} repos are still to be fetched again, ${finish}`;
 }
 
@@ -156,11 +162,11 @@ function describeChange({ changes: change, checked, to_fetch: left }) {
  * @param {Status} s
  * @returns {Child[]}
  */
-function loadView({ load, directory, repos }) {
+function loadView({ load, directory, repos, hosts }) {
   const kept = repos?.kept.changing ? repos.kept : undefined;
   return [
     kept && el("p", el("b", `The collections are changing to ${kept.collections?.join(", ") ?? "all"}`),
-      `: ${describeChange(kept)}${kept.waiting_for ? `; ${kept.waiting_for}` : ""}.`),
+      `: ${describeChange(kept, hosts?.hosts ?? [])}${kept.waiting_for ? `; ${kept.waiting_for}` : ""}.`),
     !kept && repos?.kept.collections && el("p.muted", `Collections kept: ${repos.kept.collections.join(", ")}.`),
     load && el("p", el("b", load.finish_s ? `The first load ends in ${duration(load.finish_s)}` : "The first load has no finish time"), `: ${load.why}.`),
     directory && el("p.muted", `Directory: ${directory.summary}.`),
@@ -233,23 +239,20 @@ function consumersView(all) {
   if (!all?.length) return all ? el("p.muted", "None. Connecting to /v1/feed/NAME creates one.") : unknown();
   return table(["Name", "State", "Connected to", "Behind", "Last ack", "Backlog", "Detail", "Collections"], all.map((c) => [
     c.name, pill(c.state, c.state === "following" || (c.state === "loading" && Boolean(c.acked_at)), ["loading", "away", "behind"].includes(c.state) ? "warn" : "bad"),
-    Object.keys(c.connections ?? {}).join(", ") || "nothing", duration(c.behind_seconds), when(c.acked_at), `${bytes(c.backlog_bytes)}, ${percent(Math.min(c.log_used, 1))} of the log`,
+    Object.keys(c.connections ?? {}).join(", ") || "nothing", `${c.state === "lapsed" ? "over " : ""}${duration(c.behind_seconds)}`, when(c.acked_at), `${bytes(c.backlog_bytes)}, ${percent(Math.min(c.log_used, 1))} of the log`,
     c.detail, c.collections?.join(", ") ?? "all",
   ]));
 }
 
 /**
  * The resync that was last asked for here. A reply counts only if it was asked for after the order.
- * @type {{text: string, running?: boolean, failedBefore?: number}}
+ * @typedef {{text: string, running?: boolean, nodes?: Status["nodes"], verified?: string}} Order has the nodes' counters, or the repo's last check, from before
+ * @type {Order}
  */
 let order = { text: "" };
 
-/** @returns {Promise<number>} how many downloads have failed on the nodes that run */
-async function failedDownloads() {
-  /** @type {Status} */
-  const { nodes } = await api("/v1/status");
-  return Object.values(nodes).reduce((sum, n) => sum + n.fetch_failures, 0);
-}
+/** @type {() => Promise<Status["nodes"]>} */
+const nodeCounters = async () => (await api("/v1/status")).nodes ?? {};
 
 /** The nodes' counters are up to this old. */
 const countersAgeMS = 2000;
@@ -258,14 +261,16 @@ const countersAgeMS = 2000;
  * @param {string} title
  * @param {string} path
  * @param {string} question asked before it is done; "" for none
+ * @param {string} [verified]
  * @returns {HTMLElement}
  */
-function resyncBar(title, path, question) {
+function resyncBar(title, path, question, verified) {
   const resync = button("Resync", async () => {
     if (question && !confirm(question)) return;
     const hash = location.hash;
-    const outcome = await Promise.all([failedDownloads(), api(path, {})])
-      .then(([failedBefore]) => ({ text: "Resync ordered. ", running: true, failedBefore }), (error) => ({ text: `${error.message} ` }));
+    const outcome = await nodeCounters()
+      .then(async (nodes) => (await api(path, {}), { text: "Resync ordered. ", running: true, nodes, verified }))
+      .catch((error) => ({ text: `${error.message} ` }));
     if (hash === location.hash) order = outcome;
     showDetail();
   });
@@ -273,42 +278,50 @@ function resyncBar(title, path, question) {
 }
 
 /**
- * Calls the API, and ends the running order if the reply tells its outcome.
+ * Calls the API, and gives the running order what the reply tells of it.
  * @template T
  * @param {string} path
- * @param {(reply: T) => string | false | Promise<string | false>} outcomeOf
+ * @param {(reply: T) => Order | Promise<Order>} outcomeOf
  * @returns {Promise<T>}
  */
 async function followOrder(path, outcomeOf) {
   const before = order;
   const reply = await api(path);
-  const text = before.running && await outcomeOf(reply);
-  if (text && order === before) order = { text };
+  const after = before.running ? await outcomeOf(reply) : before;
+  if (order === before) order = after;
   return reply;
 }
 
 /**
+ * It follows the repo until that is in step, so it never contradicts the card.
  * @param {Repo} r
- * @returns {string | false}
+ * @returns {Order}
  */
 function resyncOutcome(r) {
-  if (r.resyncing || (r.state === "pending" && !r.retries)) return false;
-  return r.state === "synchronized" && !r.why ? "Resync done. " : "Resync did not bring it in step. ";
+  if (r.resyncing || r.state === "pending") return { ...order, text: r.resyncing && r.why || r.retries ? "Resync has not worked yet, and is tried again. " : "Resync ordered. " };
+  if (r.state !== "synchronized") return { ...order, text: "Resync has not brought it in step. " };
+  if (r.why) return { ...order, text: "Resync has not worked, so the mirror keeps the copy that it had. " };
+  return { text: r.verified_at === order.verified ? "Resync done. The host had nothing new, so the stored copy was not verified again. " : "Resync done. " };
 }
 
 /**
  * @param {Hosts} reply about one host
- * @returns {Promise<string | false>}
+ * @returns {Promise<Order>}
  */
 async function hostResyncOutcome({ hosts: [host], repairing }) {
-  if (repairing || !host || host.mirrored.pending || isHeld(host)) return false;
+  if (repairing || !host || host.mirrored.pending || isHeld(host)) return order;
   const { failing, behind, parked, known } = host.mirrored;
-  const left = failing + behind + parked;
-  if (left) return `Resync ended with ${number(left)} of ${number(known)} repos not in step. `;
-  // A repo whose download fails keeps its copy, and so still counts as in step.
+  const [left, before] = [failing + behind + parked, order.nodes ?? {}];
+  if (left) return { text: `Resync ended with ${number(left)} of ${number(known)} repos not in step. ` };
+  // A repo whose download fails keeps its copy, and so still counts as in step. Only the node that tried knows.
   await new Promise((resolve) => setTimeout(resolve, countersAgeMS));
-  const failed = await failedDownloads() - (order.failedBefore ?? 0);
-  return failed > 0 ? `Resync ended, but ${number(failed)} downloads failed meanwhile, from this host or others. ` : "Resync done. ";
+  const after = await nodeCounters();
+  /** @type {(name: string) => boolean} */
+  const ranOn = (name) => before[name]?.started === after[name]?.started;
+  const failed = Object.entries(after).reduce((sum, [name, n]) => sum + n.fetch_failures - (ranOn(name) ? before[name].fetch_failures : 0), 0);
+  const counted = Object.keys(before).every(ranOn);
+  if (failed > 0) return { text: `Resync ended, but ${counted ? "" : "at least "}${number(failed)} downloads failed meanwhile, from this host or others. ` };
+  return { text: counted ? "Resync done. " : "Resync ended, but a node stopped meanwhile, so its outcome is unknown. " };
 }
 
 /**
@@ -335,10 +348,10 @@ async function repoView(name) {
     State: pill(r.state, r.state === "synchronized"), Why: r.why, Next: r.next && (r.next_at ? `${r.next}, ${when(r.next_at)}` : r.next),
     Handle: claim && `${claim.handle} (${claim.check})`,
     Account: r.status ?? "active", Host: r.host && link(place("host", r.host), r.host), Revision: r.rev, "Newest known": r.newest,
-    Records: number(r.records), "Commits waiting": r.buffered > 0 && number(r.buffered), "Last verified": when(r.verified_at),
+    Records: number(r.records), "Commits waiting": r.buffered > 0 && number(r.buffered), "Stored copy verified": when(r.verified_at),
   };
   if (r.status === "erased") facts.Erasure = describeErasure(await api(`${path}/erasure`));
-  return [resyncBar(r.did, `${path}/resync`, ""), el("dl", ...Object.entries(facts).flatMap(([name, value]) => (value ? [el("dt", name), el("dd", value)] : [])))];
+  return [resyncBar(r.did, `${path}/resync`, "", r.verified_at), el("dl", ...Object.entries(facts).flatMap(([name, value]) => (value ? [el("dt", name), el("dd", value)] : [])))];
 }
 
 /**

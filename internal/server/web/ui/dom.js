@@ -218,14 +218,24 @@ export function repoOf(text) {
 }
 
 /**
+ * Turns a link to a profile or a post on bsky.app into its at:// URI, and leaves other text as it is.
+ * @param {string} text
+ * @returns {string}
+ */
+function withoutWebLink(text) {
+  const [, repo, post] = text.match(/^(?:https?:\/\/)?bsky\.app\/profile\/([^/?#\s]+)(?:\/post\/([^/?#\s]+))?/i) ?? [];
+  return repo ? `at://${repo}${post ? `/app.bsky.feed.post/${post}` : ""}` : text;
+}
+
+/**
  * Sends the form "search" to a place in the page. Asking for the same place again is a new visit to it.
- * @param {(text: string) => string} hashOf
+ * @param {(text: string) => string | Promise<string>} hashOf
  * @returns {void}
  */
 export function onSearch(hashOf) {
-  byID("search").onsubmit = (event) => {
+  byID("search").onsubmit = async (event) => {
     event.preventDefault();
-    const hash = hashOf(/** @type {HTMLInputElement} */ (byID("query")).value.trim());
+    const hash = await hashOf(withoutWebLink(/** @type {HTMLInputElement} */ (byID("query")).value.trim()));
     if (hash === location.hash) revisit();
     else location.hash = hash;
   };
