@@ -54,7 +54,7 @@ type RepoInfo struct {
 	Newest   atp.Rev `json:"newest,omitzero"`
 	Buffered int64   `json:"buffered"` // commits that wait
 	Retries  int     `json:"retries"`
-	// Resyncing is set on a loaded repo from an operator's order until the host has answered or failed to. Why tells which.
+	// Resyncing is set on a loaded repo from an operator's order until the host has answered. Why tells of a failure.
 	Resyncing bool `json:"resyncing,omitempty"`
 	// VerifiedAt is a time since which the answering replica's records have been
 	// shown to give the signed root.
