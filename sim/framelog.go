@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -13,13 +12,13 @@ type frameLog struct {
 	limit int64 // bytes
 	timed bool  // numbers are times, in microseconds
 
-	mu     sync.Mutex
-	frames []frame
-	first  int64 // the position of frames[0]
-	bytes  int64
-	number int64         // the last one used
-	gone   int64         // the number of the last frame dropped
-	grown  chan struct{} // if not nil, closed by the next add
+	mu         sync.Mutex
+	chunks     [][]frame // of logChunk positions each. One slice would take a tenth of a second to grow.
+	first, end int64     // positions
+	bytes      int64
+	number     int64         // the last one used
+	gone       int64         // the number of the last frame dropped
+	grown      chan struct{} // if not nil, closed by the next add
 }
 
 func (r *relay) publish(f frame) {
@@ -36,14 +35,31 @@ func (l *frameLog) add(f frame) {
 		l.keepTimeLocked()
 	}
 	f.number, f.at = l.number, time.Now()
-	l.frames = append(l.frames, f)
-	for l.bytes += int64(len(f.data)); l.bytes > l.limit && len(l.frames) > 1; {
+	if l.end%logChunk == 0 {
+		l.chunks = append(l.chunks, nil)
+	}
+	last := &l.chunks[len(l.chunks)-1]
+	*last, l.end = append(*last, f), l.end+1
+	for l.bytes += int64(len(f.data)); l.bytes > l.limit && l.end-l.first > 1; {
 		l.dropOldestLocked()
 	}
 	if l.grown != nil {
 		close(l.grown)
 		l.grown = nil
 	}
+}
+
+func (l *frameLog) atLocked(pos int64) *frame {
+	return &l.chunks[pos/logChunk-l.first/logChunk][pos%logChunk]
+}
+
+// copyLocked fills buf from a position on, as far as there are frames.
+func (l *frameLog) copyLocked(buf []frame, pos int64) []frame {
+	buf = buf[:min(int64(len(buf)), l.end-pos)]
+	for i := range buf {
+		buf[i] = *l.atLocked(pos + int64(i))
+	}
+	return buf
 }
 
 func (l *frameLog) keepTimeLocked() {
@@ -57,7 +73,7 @@ func (l *frameLog) reached(pos int64) (number int64, atEnd bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.keepTimeLocked()
-	return l.number, pos == l.windowLocked().end
+	return l.number, pos == l.end
 }
 
 // dropOldest returns the size of the frame that it has dropped.
@@ -68,10 +84,12 @@ func (l *frameLog) dropOldest() int64 {
 }
 
 func (l *frameLog) dropOldestLocked() int64 {
-	size := int64(len(l.frames[0].data))
-	l.gone = l.frames[0].number
-	l.frames[0], l.frames = frame{}, l.frames[1:]
-	l.first, l.bytes = l.first+1, l.bytes-size
+	oldest := l.atLocked(l.first)
+	size := int64(len(oldest.data))
+	l.gone, *oldest = oldest.number, frame{}
+	if l.first, l.bytes = l.first+1, l.bytes-size; l.first%logChunk == 0 {
+		l.chunks[0], l.chunks = nil, l.chunks[1:]
+	}
 	return size
 }
 
@@ -86,7 +104,7 @@ func (l *frameLog) skip(count int) {
 func (l *frameLog) tail(count int) []frame {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.Clone(l.frames[max(0, len(l.frames)-count):])
+	return l.copyLocked(make([]frame, count), max(l.first, l.end-int64(count)))
 }
 
 // window is the state of the log at one moment.
@@ -96,7 +114,7 @@ type window struct {
 }
 
 func (l *frameLog) windowLocked() window {
-	return window{first: l.first, end: l.first + int64(len(l.frames)), number: l.number}
+	return window{first: l.first, end: l.end, number: l.number}
 }
 
 // seek returns the position of the first frame kept whose number is above after, and whether older ones
@@ -104,7 +122,7 @@ func (l *frameLog) windowLocked() window {
 func (l *frameLog) seek(after int64) (pos int64, dropped bool, w window) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	i := sort.Search(len(l.frames), func(i int) bool { return l.frames[i].number > after })
+	i := sort.Search(int(l.end-l.first), func(i int) bool { return l.atLocked(l.first+int64(i)).number > after })
 	l.keepTimeLocked()
 	return l.first + int64(i), l.first > 0 && l.gone > after, l.windowLocked()
 }
@@ -114,7 +132,7 @@ func (l *frameLog) read(pos int64, buf []frame) (frames []frame, w window, grown
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if w = l.windowLocked(); pos >= w.first {
-		frames = buf[:copy(buf, l.frames[pos-w.first:])]
+		frames = l.copyLocked(buf, pos)
 	}
 	if pos == w.end && l.grown == nil {
 		l.grown = make(chan struct{})

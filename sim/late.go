@@ -3,6 +3,8 @@ package sim
 import (
 	"math"
 	"time"
+
+	"github.com/larkfeed/atmirror/sim/spare"
 )
 
 // lateUnit is the unit of event.late, which so holds up to 6.5 s.
@@ -10,6 +12,7 @@ const lateUnit = 100 * time.Microsecond
 
 // noteLate records how long after its time the account's last commit was handed to the relay. The account is locked.
 func (n *Network) noteLate(a *account, late time.Duration) {
+	spare.NoteLate(late)
 	a.events[len(a.events)-1].late = uint16(min(max(late, 0)/lateUnit, math.MaxUint16))
 	for most := n.stats.maxLate.Load(); int64(late) > most; most = n.stats.maxLate.Load() {
 		n.stats.maxLate.CompareAndSwap(most, int64(late))

@@ -99,7 +99,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	go spare.CollectEarly(ctx)
+	go spare.KeepTime(ctx)
 	report, err := scenario.Run(ctx, s, opts)
 	if err != nil {
 		return err
