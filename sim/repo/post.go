@@ -70,7 +70,7 @@ func (g *generator) post(odd Oddity) {
 		g.typed(2, "app.bsky.embed.record", "record")
 		g.reference()
 	}
-	g.raw("\x65langs\x81\x62en")
+	g.langs()
 	if g.chance(percentReplies) {
 		field("reply")
 		g.reply()

@@ -65,8 +65,10 @@ func (b Base) Record(buf []byte, key Key, rev wire.TID) Record {
 	if c == Follow {
 		var did [32]byte
 		g.text(g.world.AppendDID(did[:0], g.world.someone(accountRanks.draw(&g.rand))))
+	} else if author, key, r := g.somePost(); g.world.Closed {
+		g.referTo(author, key, wire.Sum(g.world.Base(author).Record(nil, key, key.tid()).Bytes))
 	} else {
-		g.reference()
+		g.referTo(author, key, r.CID())
 	}
 	g.createdAt()
 	return Record{Bytes: g.b, Subject: g.b[g.from:g.to]}
@@ -99,8 +101,8 @@ var percentVia = [numCollections]int{Like: 9, Repost: 25}
 
 // someone returns the account with a rank: the most popular are in the network, and the rest are not.
 func (w *World) someone(rank int) int {
-	if rank < len(w.Sizes) {
-		return rank
+	if rank < len(w.Sizes) || w.Closed {
+		return rank % len(w.Sizes)
 	}
 	return strangers + rank
 }
@@ -153,23 +155,46 @@ func (g *generator) popularPost() (author int, key Key, r Rand) {
 
 // reference writes a strong reference to a post, with a CID that is random but the same each time.
 func (g *generator) reference() {
+	author, key, r := g.somePost()
+	g.referTo(author, key, r.CID())
+}
+
+func (g *generator) somePost() (author int, key Key, r Rand) {
 	if g.chance(percentAcquainted) {
-		g.referTo(g.recentPost())
+		author, key, r = g.recentPost()
 	} else {
-		g.referTo(g.popularPost())
+		author, key, r = g.popularPost()
 	}
+	if g.world.Closed {
+		author, key = g.world.postNear(author, key)
+	}
+	return author, key, r
+}
+
+// postNear returns the post that is nearest in time to a key, of that account or of the next that has any.
+func (w *World) postNear(author int, key Key) (int, Key) {
+	for i := range w.Sizes {
+		next := (author + i) % len(w.Sizes)
+		if b := w.Base(next); b.first(Repost) > b.first(Post) {
+			pos := b.first(Post) + int(max(key.tid().Micros()-Epoch, 0)/b.step(Post))
+			key, _ = b.At(min(pos, b.first(Repost)-1))
+			return next, key
+		}
+	}
+	return author, key
 }
 
 // via writes a reference to the repost through which a post was seen.
 func (g *generator) via() {
 	author, key, r := g.recentPost()
-	g.referTo(author, NewKey(Repost, key.tid()), r+1)
+	r++
+	g.referTo(author, NewKey(Repost, key.tid()), r.CID())
 }
 
-func (g *generator) referTo(author int, key Key, r Rand) {
+func (g *generator) referTo(author int, key Key, cid wire.CID) {
 	var text [96]byte
 	g.b = append(g.b, "\xa2\x63cid"...)
-	g.text(r.CID().Append(text[:0]))
+	g.text(cid.Append(text[:0]))
 	g.b = append(g.b, "\x63uri"...)
 	g.text(key.Append(append(g.world.AppendDID(append(text[:0], "at://"...), author), '/')))
 }

@@ -16,13 +16,14 @@ const (
 
 // words appends a sentence. One in seven ends with a hashtag.
 func (g *generator) words(b []byte, n int) []byte {
+	spoken := g.language()
 	for i := range n {
 		if i > 0 {
 			b = append(b, ' ')
 		}
 		switch percent := g.rand.Intn(100); {
 		case percent < 55:
-			b = append(b, common[commonRanks.draw(&g.rand)]...)
+			b = append(b, spoken.common[spoken.ranks.draw(&g.rand)]...)
 		case percent < 60:
 			b = append(b, topics[topicRanks.draw(&g.rand)]...)
 		case percent < 92:
@@ -62,12 +63,11 @@ language design architecture bridges islands flowers mushrooms owls foxes whales
 guitar vinyl radio podcast puzzles programming robots climate election market snow fog harbour lighthouse`
 
 var (
-	common, topics = strings.Fields(commonWords), strings.Fields(topicWords)
+	topics = strings.Fields(topicWords)
 
-	commonRanks = newZipfLaw(len(common), 6)
-	topicRanks  = newZipfLaw(len(topics), 10)
-	tagRanks    = newZipfLaw(len(topics), 2)
-	coreRanks   = newZipfLaw(coreWords, 350)
+	topicRanks = newZipfLaw(len(topics), 10)
+	tagRanks   = newZipfLaw(len(topics), 2)
+	coreRanks  = newZipfLaw(coreWords, 350)
 )
 
 // core has the made-up words of the first slope, each after its length.

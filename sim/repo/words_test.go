@@ -9,7 +9,7 @@ import (
 
 // An index of a closed vocabulary is far smaller than one of real text.
 func TestVocabularyKeepsGrowing(t *testing.T) {
-	g := generator{rand: NewRand(1)}
+	g := generator{Base: new(World).Base(0), rand: NewRand(1)}
 	seen := map[string]bool{}
 	distinctAfter := func(sentences int) int {
 		for range sentences {

@@ -127,6 +127,10 @@ type World struct {
 	PostBytes int
 	// RareFollows starts each repo with 1% follows, and more reposts in their place.
 	RareFollows bool
+	// Languages has accounts write in several, and not all in English.
+	Languages bool
+	// Closed has records name only accounts of the world, and posts that those had at the start.
+	Closed bool
 	// Hashes, if set, speeds up busy repos.
 	Hashes *Hashes
 }
@@ -136,6 +140,7 @@ const (
 	saltDID = iota + 1
 	saltBase
 	saltSubject
+	saltLanguage
 )
 
 // AppendDID appends the DID of repo i. It looks random, but Index can read i back, so no table is needed.
