@@ -50,7 +50,7 @@ func (c *backupCmd) salvageTo(ctx context.Context, to string, out, warnings io.W
 	if err != nil {
 		return saved, fmt.Errorf("the backup failed: %w", err)
 	} else if len(taken) < saved.Shards {
-		fmt.Fprintf(out, "The salvage gives shards %v. The folder had as much of the others.\n", taken)
+		fmt.Fprintf(out, "The salvage gives shards %v. The others come from what the folder had.\n", taken)
 	}
 	return saved, warnOf(warnings, loss)
 }

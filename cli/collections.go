@@ -53,6 +53,6 @@ func (c *setCollectionsCmd) Run(ctx context.Context, out io.Writer) error {
 	if err := c.call(ctx, http.MethodPost, collectionsPath, map[string]any{"collections": patterns}, nil); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintln(out, `The change has begun, and "collections" shows its progress. Give new nodes the new list.`)
+	_, err := fmt.Fprintln(out, `The change has begun, and "collections" shows its progress.`)
 	return err
 }

@@ -13,12 +13,10 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/server"
-	versions "github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -107,11 +105,7 @@ func (c *exclusionsImportCmd) Run(ctx context.Context, out io.Writer) error {
 	}
 	excluded := orders.List(all).OnlyExclusions()
 	if len(excluded.Orders) > 0 || query.Exclusions(excluded).Len() > trackChunk {
-		if places, err := c.placesOrders(ctx); err != nil {
-			return err
-		} else if !places {
-			excluded = excluded.WithoutPlaces()
-		} else if err := c.checkUnplaced(ctx, excluded.Lines(orders.Unplaced)); err != nil {
+		if err := c.checkUnplaced(ctx, excluded.Lines(orders.Unplaced)); err != nil {
 			return err
 		}
 	}
@@ -133,13 +127,6 @@ func (c *exclusionsImportCmd) Run(ctx context.Context, out io.Writer) error {
 	}
 	_, err = fmt.Fprintln(out, report)
 	return errors.Join(err, unsaved)
-}
-
-// placesOrders reports whether every node understands orders that have places.
-func (c *client) placesOrders(ctx context.Context) (bool, error) {
-	var status cluster.Status
-	err := c.call(ctx, http.MethodGet, "/v1/cluster", nil, &status)
-	return status.Version.Active >= versions.Sixth, err
 }
 
 // checkUnplaced refuses lines that contradict a lifting. The node would too, but only after the list's earlier requests.

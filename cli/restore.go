@@ -19,7 +19,8 @@ import (
 type restoreCmd struct {
 	runCmd
 	File         string   `arg:"" help:"A file, whose bases are looked for beside it; an s3:// folder, or a backup in one; or - for standard input."`
-	With         []string `sep:"none" placeholder:"FILE" help:"Another backup or salvage of the same cluster. Each shard comes from the one that has the most of it."`
+	With         []string `sep:"none" placeholder:"FILE" help:"Another backup or salvage of the same cluster. Each shard comes whole from the one that lacks least of it."`
+	Latest       bool     `help:"Among the files of --with, take each shard's latest copy, even if it is damaged."`
 	Check        bool     `help:"Only check that the backup and its bases are whole."`
 	NoExclusions bool     `group:"Network" help:"Say that nobody has been erased, untracked or hidden since the backup, so --exclusions is not needed."`
 }
@@ -61,6 +62,8 @@ func (c *restoreCmd) restore(ctx context.Context, cfg atmirror.Config, out io.Wr
 	switch inBucket := bucket.IsAddress(c.File); {
 	case len(c.With) > 0 && (inBucket || slices.ContainsFunc(c.With, bucket.IsAddress)):
 		return usageError{errors.New("--with is for files; a salvage into a bucket adds to the newest backup there by itself")}
+	case c.Latest && len(c.With) == 0:
+		return usageError{errors.New("--latest chooses among the files of --with; in a bucket, name the backup that the salvage's warning gave")}
 	case len(c.With) > 0:
 		return c.combine(out, finish)
 	case inBucket && !c.Check:
@@ -93,13 +96,13 @@ func (c *restoreCmd) restore(ctx context.Context, cfg atmirror.Config, out io.Wr
 
 // checkKeptExclusions reads the list beside a backup, and says whether a restore could go by it.
 func checkKeptExclusions(ctx context.Context, stored *backup.Stored, out io.Writer) error {
-	_, at, err := backup.KeptExclusions(ctx, nil, stored.Address, stored.Manifest.Cluster, stored.Manifest.Origin)
+	kept, err := backup.KeptExclusions(ctx, nil, []string{stored.Address}, stored.Manifest.Cluster, stored.Manifest.Origin)
 	if err != nil {
 		return err
-	} else if at.IsZero() {
+	} else if kept.At.IsZero() {
 		_, err = fmt.Fprintln(out, "The folder's list of exclusions is missing or damaged, so a restore needs --exclusions or --no-exclusions.")
 	} else {
-		_, err = fmt.Fprintf(out, "The folder has the exclusions as of %s.\n", at.Format(time.RFC3339))
+		_, err = fmt.Fprintf(out, "The folder has the exclusions as of %s.\n", kept.At.Format(time.RFC3339))
 	}
 	return err
 }
@@ -119,14 +122,17 @@ func (c *restoreCmd) combine(out io.Writer, finish func(io.Reader) error) error 
 		}
 		chains = append(chains, chain)
 	}
-	all, err := backup.Combine(chains)
+	all, err := backup.Combine(chains, c.Latest)
 	if err != nil {
 		return err
 	}
 	for i, chain := range chains {
 		fmt.Fprintf(out, "%s gives shards %v.\n", names[i], all.ShardsFrom(chain))
 	}
-	whole := backup.Piped(all.WriteWhole)
+	if err := warnOf(out, all.Loss()); err != nil {
+		return err
+	}
+	whole := all.Open()
 	defer whole.Close()
 	return finish(whole)
 }

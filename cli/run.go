@@ -43,7 +43,7 @@ type runCmd struct {
 	SeedFrom     string   `group:"Network" placeholder:"URL" help:"Another mirror to backfill from. Only signatures are trusted."`
 	SeedPassword string   `group:"Network" placeholder:"TEXT" help:"That mirror's password. Prefer the variable."`
 	DIDs         string   `group:"Network" name:"dids" type:"path" placeholder:"FILE" help:"Mirror only the repos in this file, one DID a line, and those tracked later."`
-	Exclusions   string   `group:"Network" type:"path" placeholder:"FILE" help:"Erase, untrack and hide what this list names, before anything is served."`
+	Exclusions   string   `group:"Network" type:"path" placeholder:"FILE" help:"Have a new or restored mirror erase, untrack and hide what this list names, before anything is served. Later starts only check it."`
 	Chosen       bool     `group:"Network" help:"Mirror only tracked repos, with no file to start from."`
 	WholeNetwork bool     `group:"Network" help:"Turn a mirror of chosen repos into one of the whole network."`
 	Collections  []string `group:"Network" placeholder:"NSID" help:"Have a new mirror keep only these collections, like app.bsky.feed.post,app.bsky.graph.*"`

@@ -10,3 +10,18 @@
 | **Take the latest, unless it is damaged and no repo has changed since a sounder one** (kept) | The size of the change log shows that. The two headers are read only if the latest is damaged. |
 
 **Left.** A repo that no readable row names is not filled in, since it may have been purged. Nothing is after a change of scope or collections. Nor is a repo that the log shows to have changed. If the log has lost that change, the repo is as in the backup until its host has been asked.
+
+## One source
+
+The fill was deleted. Each of its rules had bred a bug: repos that went back (K107), inactive ones left out (retest-6), nameless ones left out (fill-1), and tracks lost with a salvage that gave way (retest-4).
+All came from deciding, repo by repo, what had happened in rows that cannot be read.
+
+Now each shard comes whole from the copy that lacks least, and then from the latest. That is the first option above, with its two faults mended:
+
+- **Orders are merged from every copy,** so one bad block gives up no erasure. An undated exclusion counts only from a copy that is no earlier than the one taken, since its lifting may have left no row. A salvage also keeps the readable orders beside a bad block, where it dropped them all.
+- **The operator can choose** the 625,000 repos over the 18. The warning says how. In a bucket that choice is a manifest of its own, which also keeps the sweep from its parts.
+
+A lost change log does not count against a copy: no consumer could go on in the earlier one either.
+Several directories in one salvage make one file, which has no room for a second copy's orders. There a sounder copy is taken only if it has all the orders of the latest.
+
+**The price.** The default loses apps' writes since the backup, and later changes on hosts that have died since. A salvaged repo whose state is lost no longer gets its revision from the log, so its host could serve an older one, as after any restore.

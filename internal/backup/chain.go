@@ -220,7 +220,7 @@ func changesSince(old []*replica.DumpReader, now *replica.DumpReader) replica.Ro
 func (c *Chain) WriteWhole(w io.Writer) error {
 	info := c.newest().Info
 	info.Base = nil
-	return (&Combination{info: info, from: slices.Repeat([]*Chain{c}, info.Shards)}).WriteWhole(w)
+	return (&Combination{info: info, from: slices.Repeat([]*Chain{c}, info.Shards)}).writeWhole(w)
 }
 
 // wholeRows returns those that a chain of dumps amounts to.

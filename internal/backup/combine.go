@@ -5,21 +5,23 @@ import (
 	"io"
 	"slices"
 
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/orders"
 )
 
-// Combination is several backups of one cluster, such as the salvages of its disks and its last backup, with the best for each shard.
+// Combination is several backups of one cluster, such as the salvages of its disks and its last backup. Each shard comes whole from one.
 type Combination struct {
-	info Info
-	from []*Chain // by shard
-	// fillers has, for a shard with holes, the others, the best first.
-	fillers map[int][]*Chain
+	info   Info
+	from   []*Chain // by shard
+	orders []orders.Order
 }
 
-// Combine takes each shard from the backup that has the most of it.
-func Combine(chains []*Chain) (*Combination, error) {
-	first := chains[0].newest()
-	c := &Combination{info: first.Info, from: make([]*Chain, first.Shards), fillers: map[int][]*Chain{}}
+// Combine takes each shard from the backup that lacks least of it, or else from the latest. It merges the orders of all.
+func Combine(chains []*Chain, latest bool) (*Combination, error) {
+	first, rule := chains[0].newest(), soundestFirst
+	if latest {
+		rule = latestFirst
+	}
+	c := &Combination{info: first.Info, from: make([]*Chain, first.Shards)}
 	c.info.Base, c.info.Loss, c.info.Short, c.info.ShardsBegan = nil, Loss{}, nil, nil
 	for _, chain := range chains {
 		f := chain.newest()
@@ -30,36 +32,43 @@ func Combine(chains []*Chain) (*Combination, error) {
 		}
 	}
 	for shard := range c.from {
-		grades := map[*Chain]grade{}
-		for _, chain := range chains {
-			f := chain.newest()
-			dump, err := f.dump(shard)
-			if err != nil {
-				return nil, fmt.Errorf("%s: shard %d: %w", f.Name(), shard, err)
-			}
-			grades[chain] = f.Loss.grade(shard, dump.Applied())
-		}
-		best, losesOrders, err := fullest(chains, func(chain *Chain) grade { return grades[chain] }, func(chain *Chain) (store.Header, error) {
-			dumps, err := chain.dumps(shard)
-			if err != nil {
-				return store.Header{}, err
-			}
-			return headerAmong(wholeRows(dumps), shard)
-		})
-		if err != nil {
+		if err := c.take(shard, chains, rule); err != nil {
 			return nil, fmt.Errorf("shard %d: %w", shard, err)
-		}
-		if others := slices.DeleteFunc(slices.Clone(chains), func(chain *Chain) bool { return chain == best }); len(others) > 0 && grades[best].mayHaveHoles() {
-			c.fillers[shard] = slices.SortedStableFunc(slices.Values(others), func(a, b *Chain) int { return grades[a].compare(grades[b]) })
-		}
-		f := best.newest()
-		c.from[shard], c.info.ShardsBegan = best, append(c.info.ShardsBegan, f.Began)
-		if c.info.Loss.takeShard(shard, &f.Loss, losesOrders); slices.Contains(f.Short, shard) {
-			c.info.Short = append(c.info.Short, shard)
 		}
 	}
 	return c, nil
 }
+
+func (c *Combination) take(shard int, chains []*Chain, rule func(a, b grade) int) error {
+	var grades []grade
+	for _, chain := range chains {
+		f := chain.newest()
+		dump, err := f.dump(shard)
+		if err != nil {
+			return fmt.Errorf("%s: %w", f.Name(), err)
+		}
+		grades = append(grades, f.Loss.grade(shard, dump.Applied()))
+	}
+	best := choose(shard, grades, rule, &c.info.Loss)
+	f := chains[best].newest()
+	if c.from[shard], c.info.ShardsBegan = chains[best], append(c.info.ShardsBegan, f.Began); slices.Contains(f.Short, shard) {
+		c.info.Short = append(c.info.Short, shard)
+	}
+	for i, chain := range chains {
+		dumps, err := chain.dumps(shard)
+		if err != nil {
+			return err
+		}
+		list, err := ordersAmong(wholeRows(dumps), shard, grades[i].applied < grades[best].applied)
+		if c.orders = append(c.orders, list...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Loss is what the shards lack.
+func (c *Combination) Loss() Loss { return c.info.Loss }
 
 // ShardsFrom lists those that are taken from one of the backups.
 func (c *Combination) ShardsFrom(chain *Chain) (shards []int) {
@@ -71,17 +80,21 @@ func (c *Combination) ShardsFrom(chain *Chain) (shards []int) {
 	return shards
 }
 
-// WriteWhole writes the whole backup that they amount to.
-func (c *Combination) WriteWhole(w io.Writer) error {
+// Combined is the whole backup that they amount to. [BeginRestore] also takes their orders from it.
+type Combined struct {
+	io.ReadCloser
+	orders []orders.Order
+}
+
+// Open returns it, to be closed.
+func (c *Combination) Open() *Combined { return &Combined{Piped(c.writeWhole), c.orders} }
+
+func (c *Combination) writeWhole(w io.Writer) error {
 	out := newWriter(w, c.info)
 	for shard, chain := range c.from {
 		dumps, err := chain.dumps(shard)
 		if err == nil {
-			rows := wholeRows(dumps)
-			for _, filler := range c.fillers[shard] {
-				rows = filled(shard, rows, filler.rowsOf(shard))
-			}
-			err = out.shard(func() error { return dumps[len(dumps)-1].Rewrite(out, rows) })
+			err = out.shard(func() error { return dumps[len(dumps)-1].Rewrite(out, wholeRows(dumps)) })
 		}
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", shard, err)

@@ -9,34 +9,28 @@ import (
 	"github.com/larkfeed/atmirror/internal/store/shardbackup"
 )
 
-func TestTheFullestCopyOfAShardIsChosen(t *testing.T) {
-	type held struct {
-		grade
-		repos  int64
-		logged uint64
-	}
-	backup, holes := held{grade{applied: 1}, 100, 5}, harm{losesApps: true, losesLog: true}
+func TestAWholeCopyBeatsALaterDamagedOne(t *testing.T) {
 	for name, c := range map[string]struct {
-		later held
+		later harm
 		wins  bool
 	}{
-		"whole, with fewer repos":            {held{grade{}, 90, 9}, true},
-		"with holes":                         {held{grade{harm: holes}, 99, 5}, false},
-		"with holes, and changes":            {held{grade{harm: holes}, 99, 9}, true},
-		"with holes, and yet more repos":     {held{grade{harm: holes}, 101, 5}, true},
-		"a damaged repo, and the apps' rows": {held{grade{harm: harm{damagedRepos: 1}}, 100, 9}, true},
-		"a damaged repo, and no change":      {held{grade{harm: harm{damagedRepos: 1}}, 100, 5}, false},
-		"no labels, and no change":           {held{grade{harm: harm{losesLabels: true}}, 100, 5}, false},
+		"whole":              {harm{}, true},
+		"without its log":    {harm{losesLog: true}, true},
+		"with holes":         {harm{losesApps: true, losesLog: true}, false},
+		"and without orders": {harm{losesApps: true, losesLog: true, losesExclusions: true}, false},
+		"a damaged repo":     {harm{damagedRepos: 1}, false},
+		"no labels":          {harm{losesLabels: true}, false},
 	} {
 		var stored Loss
-		stored.addShard(3, c.later.grade, false)
-		c.later.grade = stored.grade(3, 2)
-		for _, copies := range [][]held{{backup, c.later}, {c.later, backup}} {
-			best, _, err := fullest(copies, func(h held) grade { return h.grade }, func(h held) (store.Header, error) {
-				return store.Header{Repos: store.Tallies{store.InSync: h.repos}, Changes: store.ChangeLog{Bytes: h.logged}}, nil
-			})
-			require.NoError(t, err)
-			require.Equal(t, c.wins, best == c.later, name)
+		stored.addShard(3, grade{harm: c.later})
+		backup, later := grade{applied: 1}, stored.grade(3, 2)
+		for _, copies := range [][]grade{{backup, later}, {later, backup}} {
+			var loss, other Loss
+			require.Equal(t, c.wins, copies[choose(3, copies, soundestFirst, &loss)] == later, name)
+			require.Equal(t, c.wins, loss.Passed == nil, name)
+			require.Equal(t, c.later.losesExclusions, loss.Exclusions, name)
+			require.Equal(t, later, copies[choose(3, copies, latestFirst, &other)], name)
+			require.Equal(t, stored, other, name)
 		}
 	}
 }
@@ -44,7 +38,7 @@ func TestTheFullestCopyOfAShardIsChosen(t *testing.T) {
 func TestASalvageCountsAndNamesLostLabels(t *testing.T) {
 	tag := store.Shard(0).LabelKey(0)[2]
 	sound, damaged := survivor{Survey: &shardbackup.Survey{}}, survivor{Survey: &shardbackup.Survey{Tags: []byte{tag}}}
-	require.Negative(t, sound.grade().compare(damaged.grade()))
+	require.Negative(t, soundestFirst(sound.grade(), damaged.grade()))
 	var loss Loss
 	loss.add(3, damaged)
 	require.Len(t, loss.Warnings(), 1)

@@ -31,6 +31,9 @@ type Loss struct {
 	Behind []int `json:"behind,omitempty"`
 	// Partial are the shards that had been recovered, and were not whole yet.
 	Partial []int `json:"partial,omitempty"`
+	// Passed are the shards of which a later, damaged copy has given way. Latest is the address of the backup that has those copies.
+	Passed []int  `json:"passed,omitempty"`
+	Latest string `json:"latest,omitempty"`
 	// Unlisted are the shards for which Exclusions is set. If there are none, it holds for all.
 	Unlisted []int `json:"unlisted,omitempty"`
 	// Exclusions is set if an order to erase, untrack or hide may be missing.
@@ -51,13 +54,13 @@ func (l *Loss) add(shard int, s survivor) {
 			l.Holes, l.FirstHoles = l.Holes+1, named(l.FirstHoles, Hole{shard, hole})
 		}
 	}
-	l.addShard(shard, s.grade(), s.behind)
+	l.addShard(shard, s.grade())
 }
 
-func (l *Loss) addShard(shard int, g grade, behind bool) {
+func (l *Loss) addShard(shard int, g grade) {
 	for list, applies := range map[*[]int]bool{
 		&l.Apps: g.losesApps, &l.Logs: g.losesLog, &l.Labels: g.losesLabels && !g.empty,
-		&l.Empty: g.empty, &l.Behind: behind && !g.empty, &l.Unlisted: g.losesExclusions || behind, &l.Partial: g.partial,
+		&l.Empty: g.empty, &l.Behind: g.behind && !g.empty, &l.Unlisted: g.losesExclusions || g.behind, &l.Partial: g.partial,
 	} {
 		if applies {
 			*list = append(*list, shard)
@@ -72,24 +75,16 @@ func (l *Loss) addShard(shard int, g grade, behind bool) {
 
 func (l *Loss) grade(shard int, applied uint64) grade {
 	in := func(list []int) bool { return slices.Contains(list, shard) }
-	return grade{empty: in(l.Empty), applied: applied, harm: harm{
+	return grade{empty: in(l.Empty), behind: in(l.Behind), applied: applied, harm: harm{
 		losesExclusions: in(l.Unlisted) || l.Exclusions && l.Unlisted == nil,
 		losesApps:       in(l.Apps), losesLabels: in(l.Labels), losesLog: in(l.Logs), damagedRepos: l.Damaged[shard], partial: in(l.Partial),
 	}}
 }
 
-// withoutShards keeps only what is said of repos.
-func (l Loss) withoutShards() Loss {
-	l.Apps, l.Logs, l.Empty, l.Behind, l.Unlisted, l.Exclusions = nil, nil, nil, nil, nil, false
-	l.Labels, l.Damaged, l.Partial = nil, nil, nil
-	return l
-}
-
-// takeShard copies what another says of a shard.
-func (l *Loss) takeShard(shard int, from *Loss, losesOrders bool) {
-	g := from.grade(shard, 0)
-	g.losesExclusions = g.losesExclusions || losesOrders
-	l.addShard(shard, g, slices.Contains(from.Behind, shard))
+// takeRepos copies what another says of repos.
+func (l *Loss) takeRepos(from *Loss) {
+	l.Repos, l.First, l.Holes, l.FirstHoles = from.Repos, from.First, from.Holes, from.FirstHoles
+	l.Forgotten, l.FirstForgotten = from.Forgotten, from.FirstForgotten
 }
 
 func named[T any](list []T, more ...T) []T {
@@ -107,11 +102,13 @@ func (l *Loss) Warnings() (lines []string) {
 	for _, h := range l.FirstHoles {
 		ranges = append(ranges, fmt.Sprintf("in shard %d between %s and %s", h.Shard, cmp.Or(h.After, "the start"), cmp.Or(h.Before, "the end")))
 	}
+	say(len(l.Passed) > 0, "shards %v come from an earlier copy, since the latest is damaged. They keep its readable orders, but lose what apps have stored since, "+
+		"and the later changes of repos whose hosts have gone. To take the damaged copy instead, restore %s.", l.Passed, cmp.Or(l.Latest, "with --latest"))
 	say(l.Repos > 0, "some records of %d repos could not be read, and are missing: %s. After a restore those repos are damaged until their hosts repair them.",
 		l.Repos, strings.Join(l.First, ", "))
 	say(len(l.Empty) > 0, "shards %v are empty, since no copy of them was found that could be read. Give `restore --with` a backup or another salvage that has them, "+
 		"or else their repos are fetched from the hosts again; a mirror of chosen repos needs its DIDs tracked again.", l.Empty)
-	say(len(l.Behind) > 0, "shards %v may lack the writes of their last minutes, since their Raft log could not be applied, or their latest copy is damaged.", l.Behind)
+	say(len(l.Behind) > 0, "shards %v may lack the writes of their last minutes, since their Raft log could not be applied, or their latest copy is damaged; to keep such a copy too, salvage its directory by itself.", l.Behind)
 	say(len(l.Partial) > 0, "shards %v were recovered, and have yet to get back what they lost. After a restore they fetch that from the hosts.", l.Partial)
 	say(l.Holes > 0, "the repos in %d ranges of DIDs are left out: %s. After a restore the hosts' listings bring them back; a mirror of chosen repos needs its DIDs tracked again.",
 		l.Holes, strings.Join(ranges, "; "))

@@ -10,7 +10,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // mostAdditions is how many small uploads of a shard's orders the schedule leaves apart.
@@ -24,16 +23,6 @@ type uploaded struct {
 	count, additions int
 	// read is when the archive was last found to have them all.
 	read time.Time
-}
-
-// placesOrders also asks the shard, since this node may have yet to hear of the raise.
-func (s *Source) placesOrders(ctx context.Context, lead *replica.Lead, shard int) (places bool, err error) {
-	err = s.readCurrent(ctx, lead, shard, func(v store.View) error {
-		h, err := v.Header()
-		places = max(h.Format, s.cluster.ActiveVersion()) >= version.Sixth
-		return err
-	})
-	return places, err
 }
 
 // saveOrders returns once the archive has every order of a shard. With tidy, it takes the time for upkeep.

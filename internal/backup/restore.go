@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/bucket"
@@ -28,6 +27,7 @@ type Restoring struct {
 
 	info   Info
 	r      *reader
+	orders []orders.Order // see [Combined]
 	stored *Stored
 	loader *loader
 }
@@ -40,7 +40,11 @@ func BeginRestore(r io.Reader) (*Restoring, error) {
 	} else if b.Base != nil {
 		return nil, ErrNeedsBase
 	}
-	return &Restoring{info: b.Info, r: b}, checkFormat(b.Info)
+	from := &Restoring{info: b.Info, r: b}
+	if combined, is := r.(*Combined); is {
+		from.orders = combined.orders
+	}
+	return from, checkFormat(b.Info)
 }
 
 func checkFormat(b Info) error {
@@ -56,25 +60,15 @@ func (r *Restoring) Info() Info { return r.info }
 // LostExclusions reports whether the backup is a salvage that may lack some of the operator's orders.
 func (r *Restoring) LostExclusions() bool { return r.info.Loss.Exclusions }
 
-// KeptExclusions returns those that the backup's mirror has kept beside it or where its schedule points.
-// They were complete at the time returned, unless that is zero.
-func (r *Restoring) KeptExclusions(ctx context.Context, schedule Schedule) (all []orders.Order, at time.Time, _ error) {
+// KeptExclusions returns those that the backup's mirror has kept beside it or where its schedule points, and those of the files that gave way to it.
+func (r *Restoring) KeptExclusions(ctx context.Context, schedule Schedule) (Kept, error) {
 	addresses := []string{schedule.withDefaults().To}
 	if r.stored != nil {
 		addresses = append(addresses, r.stored.Address)
 	}
-	for _, address := range slices.Compact(addresses) {
-		if address == "" {
-			continue
-		}
-		list, listedAt, err := KeptExclusions(ctx, schedule.Open, address, r.info.Cluster, r.info.Origin)
-		if err != nil {
-			return all, at, err
-		} else if all = append(all, list...); listedAt.After(at) {
-			at = listedAt
-		}
-	}
-	return all, at, nil
+	kept, err := KeptExclusions(ctx, schedule.Open, addresses, r.info.Cluster, r.info.Origin)
+	kept.Orders = append(kept.Orders, r.orders...)
+	return kept, err
 }
 
 // Config is for the cluster that is to hold the backup.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/shardbackup"
@@ -71,8 +72,9 @@ func salvage(ctx context.Context, w io.Writer, info Info, log *slog.Logger, find
 // survivor is a replica, with what cannot be read of it.
 type survivor struct {
 	*shardbackup.Survey
-	applied   uint64 // may be 0 among equals
-	behind    bool   // see [replica.Stopped]
+	applied   uint64     // may be 0 among equals
+	behind    bool       // see [replica.Stopped]
+	orders    orders.Set // only of a stopped node
 	recovered cluster.Recovered
 	open      func(context.Context, shardbackup.Salvage) (io.ReadCloser, error)
 }
@@ -88,7 +90,7 @@ func (s *Source) soundest(ctx context.Context, shard int, nodes []cluster.NodeID
 			err = fmt.Errorf("node %v: %w; if that lasts, stop the nodes and salvage their directories with --data", node, found.Err)
 		} else if next.grade() == (grade{}) {
 			return next, nil
-		} else if best.Survey == nil || next.grade().compare(best.grade()) < 0 {
+		} else if best.Survey == nil || soundestFirst(next.grade(), best.grade()) < 0 {
 			best = next
 		}
 	}

@@ -99,9 +99,9 @@ func (s *Source) note(change func(*Status)) {
 // Serve is called once the node has carried out any list of exclusions that it began with.
 // It returns what keeps the schedule until ctx ends.
 func (s *Source) Serve(ctx context.Context) (keepSchedule func()) {
-	s.scheduled.Store(s.schedule.To != "")
+	s.serves.Store(true)
 	return func() {
-		for s.scheduled.Load() && syncx.Sleep(ctx, time.Second) {
+		for s.schedule.To != "" && syncx.Sleep(ctx, time.Second) {
 			if lead := s.cluster.Replicas().Lead(0); lead != nil {
 				ctx, cancel := syncx.Within(ctx, lead.Context())
 				s.note(func(st *Status) { st.InCharge, st.claimed = true, time.Now() })

@@ -63,11 +63,12 @@ type Leaders interface {
 	AwaitErasure(ctx context.Context, shard int, upTo uint64, since time.Time) error
 	// Commit puts what fn writes through the shard's log, and waits until it is applied.
 	Commit(ctx context.Context, shard int, fn func(*layers.Stack, *store.Writes)) error
-	// Exclude gives the orders in a list, and does not wait for any archive.
-	Exclude(ctx context.Context, list archive.List) error
 	// MergeOrders and OrdersSince are those of the shard's leader.
 	MergeOrders(ctx context.Context, shard int, list []orders.Order) error
 	OrdersSince(ctx context.Context, shard, earlier int) (list []orders.Order, count int, _ error)
+	// NoteSchedule and OthersFolder are those of package settings.
+	NoteSchedule(ctx context.Context) error
+	OthersFolder(ctx context.Context) (string, error)
 }
 
 // Source is a node's part in making backups.
@@ -90,7 +91,7 @@ type Source struct {
 	erasure   *rpc.Method[remainsRequest, time.Time]
 
 	schedule               Schedule
-	scheduled              atomic.Bool // there is one, and the node serves
+	serves                 atomic.Bool
 	opened                 atomic.Pointer[archive.Archive]
 	oneBackup, uploadTurns *semaphore.Weighted
 	uploads                sync.Map // uploadKey -> *upload

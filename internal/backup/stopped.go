@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/overlay"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -49,9 +50,13 @@ func SalvageDirs(ctx context.Context, w io.Writer, dirs []string, log *slog.Logg
 				found = append(found, s)
 			}
 		}
-		best, _, err := fullest(append(found, noSurvivor(shard)), survivor.grade, func(s survivor) (store.Header, error) { return *s.Header, nil })
-		best.behind = best.behind || slices.ContainsFunc(found, func(s survivor) bool { return s.applied > best.applied && !s.Headless })
-		return best, err
+		found = append(found, noSurvivor(shard))
+		latest := slices.MinFunc(found, func(a, b survivor) int { return latestFirst(a.grade(), b.grade()) })
+		// One file has only one copy's orders, so a copy that lacks some is no choice.
+		found = slices.DeleteFunc(found, func(s survivor) bool { return len(s.orders.News(latest.orders.Sorted())) > 0 })
+		best := slices.MinFunc(found, func(a, b survivor) int { return soundestFirst(a.grade(), b.grade()) })
+		best.behind = best.behind || best.applied < latest.applied
+		return best, nil
 	})
 }
 
@@ -90,7 +95,8 @@ func (d *disk) survey(ctx context.Context, shard int) (survivor, error) {
 	if err == nil && r.MayBePart {
 		err = shardbackup.SurveyEnd(v, found)
 	}
-	return survivor{Survey: found, applied: r.Applied(), behind: r.Behind, recovered: d.Recovered[shard], open: dumpOf(r, v, d.view)}, err
+	readable, _ := v.Orders(orders.Erasure) // The survey has any damage.
+	return survivor{Survey: found, orders: readable, applied: r.Applied(), behind: r.Behind, recovered: d.Recovered[shard], open: dumpOf(r, v, d.view)}, err
 }
 
 // noSurvivor is an empty shard, in place of one of which nothing is left.

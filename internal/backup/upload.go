@@ -22,8 +22,6 @@ const (
 	shardsAtOnce = 3
 	// unwantedAfter is how long an upload goes on while nobody waits for it. So a change of the first shard's leader costs no other shard its work.
 	unwantedAfter = 20 * time.Second
-	// checkedEvery has each daily backup read its base through, and spares more frequent ones.
-	checkedEvery = 20 * time.Hour
 )
 
 type uploadRequest struct {
@@ -121,9 +119,8 @@ func (s *Source) upload(ctx context.Context, shard int, req uploadRequest) (arch
 }
 
 func (s *Source) uploadPart(ctx context.Context, a *archive.Archive, shard int, req uploadRequest) (_ archive.Chain, err error) {
-	checked := req.Begun.Began
 	if req.Base != nil {
-		if checked, err = checkBase(ctx, a, req.Base, checked); err != nil {
+		if err = checkBase(ctx, a, req.Base); err != nil {
 			return nil, err
 		}
 		last := readParts(ctx, a, req.Base[len(req.Base)-1:])
@@ -151,19 +148,16 @@ func (s *Source) uploadPart(ctx context.Context, a *archive.Archive, shard int, 
 	}
 	chain := append(slices.Clip(req.Base), archive.Part{
 		Dir: archive.NewDir(shard, req.Begun.ID), Began: req.Begun.Began, Erased: s.erasureOf(header, header.Erasures),
-		Mark: req.Dump.Mark, Applied: now.Applied(), DataFormat: s.describe().DataFormat, Short: short, Checked: checked,
+		Mark: req.Dump.Mark, Applied: now.Applied(), DataFormat: s.describe().DataFormat, Short: short, Checked: req.Begun.Began,
 	})
 	return chain, writePart(ctx, a, chain, now, stream)
 }
 
-// checkBase reads a chain through, since its damage would spoil each backup that builds on it. It returns the time of its last reading.
-func checkBase(ctx context.Context, a *archive.Archive, base archive.Chain, now time.Time) (time.Time, error) {
-	if last := base.Last().Checked; now.Sub(last).Abs() < checkedEvery {
-		return last, nil
-	}
+// checkBase reads a chain through, since its damage would spoil each backup that builds on it.
+func checkBase(ctx context.Context, a *archive.Archive, base archive.Chain) error {
 	all := readParts(ctx, a, base)
 	defer all.close()
-	return now, all.each((*archive.PartReader).Check)
+	return all.each((*archive.PartReader).Check)
 }
 
 // writePart stores a dump as a chain's last part, without the small rows that the earlier ones have. rest is what now reads from.

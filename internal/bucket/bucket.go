@@ -44,6 +44,8 @@ type Version struct{ Key, ID string }
 type Object struct {
 	Key  string
 	Size int64
+	// Uploaded is by the store's clock, or zero if it does not say.
+	Uploaded time.Time
 }
 
 // Opener returns the bucket at an address that [Clean] has returned. [Open] is the real one.

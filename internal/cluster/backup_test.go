@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/backup"
-	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
@@ -35,7 +34,9 @@ func (leaders) AwaitErasure(context.Context, int, uint64, time.Time) error { ret
 
 func (leaders) Commit(context.Context, int, func(*layers.Stack, *rows.Writes)) error { return nil }
 
-func (leaders) Exclude(context.Context, archive.List) error { return nil }
+func (leaders) NoteSchedule(context.Context) error { return nil }
+
+func (leaders) OthersFolder(context.Context) (string, error) { return "", nil }
 
 // restoring is a cluster whose first node is given a backup at its first start.
 type restoring struct {

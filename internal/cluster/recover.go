@@ -17,7 +17,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A recovery gives up nodes that are lost for good, and forks each group that has no majority without them. See journal/forked-histories.md.
@@ -34,11 +33,11 @@ type Recovered struct {
 	// A Closed shard takes orders, and answers no read. A Refilling one lacks much that the hosts have.
 	Closed    bool `json:"closed,omitempty"`
 	Refilling bool `json:"refilling,omitempty"`
-	// Witness is set while a shard that goes on from a copy is closed, if all programs can ask it what the mirror has. An older one ignores it.
+	// Witness is set while a shard that goes on from a copy is closed. Others may ask it what the mirror has.
 	Witness bool `json:"witness,omitempty"`
 	// Lacks says what the refill could not get back, until the operator accepts that.
 	Lacks string `json:"lacks,omitempty"`
-	// Accepted is set from then on, until it is all back. A program from before [version.Sixth] ignores it.
+	// Accepted is set from then on, until it is all back.
 	Accepted bool `json:"accepted,omitempty"`
 }
 
@@ -119,7 +118,7 @@ func (c *Cluster) BeginRecovery(ctx context.Context, plan *RecoveryPlan) error {
 	p, date := plan.picture, cmp.Or(plan.Date, time.Now())
 	r := &recovery{max(uint64(time.Now().UnixMicro()), plan.highest+forkStep), date.UnixMicro(), plan.lost, slices.Clone(plan.Forks), nil}
 	for i, f := range r.Forks {
-		if f.HasCopy && slices.Min(p.newestVersions()) >= version.Sixth {
+		if f.HasCopy {
 			r.Witnesses = append(r.Witnesses, f.Shard)
 		}
 		r.Forks[i].HasCopy = f.HasCopy && plan.IsCurrent(f.Shard) // Any other needs a refill, as a backup does.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // stepDownWait is how long a plan waits for a leader to notice that its majority is gone.
@@ -130,7 +129,7 @@ func (c *Cluster) findCopies(ctx context.Context, p *picture) ([]copies, error) 
 func (plan *RecoveryPlan) IsCurrent(shard int) bool {
 	holder := plan.copies[shard].best()
 	// An older program says Trusted even if it has been out of touch.
-	return plan.copies[shard][holder].Trusted && plan.picture.reports[holder].Program.Newest >= version.Sixth
+	return plan.copies[shard][holder].Trusted
 }
 
 // Spares returns the other nodes with a whole copy of a fork's shard, which the fork would cost. Those in equal have all of its writes.

@@ -15,7 +15,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -32,7 +31,7 @@ type Restore struct {
 	Shards  int
 	Version int  // of its data
 	HasList bool // of exclusions, which must be carried out before any node serves
-	// Present is what every shard must come to agree with before that. It may be set until EndRestore, if [Cluster.AllKnowSixth].
+	// Present is what every shard must come to agree with before that. It may be set until EndRestore.
 	Present string
 	// Short has the shards that may lack repos which they had.
 	Short map[int]Recovered
@@ -154,18 +153,8 @@ func (c *Cluster) EndRestore(ctx context.Context, rewound time.Duration) error {
 	}
 	r := c.cfg.Restore
 	end := change{Kind: changeRestored, Rewound: rewound, HasList: r.HasList || r.Present != "", Origin: r.Origin, Present: r.Present, Recovered: r.Short}
-	for shard := range end.Recovered {
-		if r.Version < version.Sixth { // An older program could not end such a refill.
-			end.Recovered[shard] = Recovered{Accepted: true}
-		}
-	}
 	_, err := c.request(ctx, end)
 	return err
-}
-
-// AllKnowSixth reports whether no node that answers runs a program from before [version.Sixth].
-func (c *Cluster) AllKnowSixth(ctx context.Context) bool {
-	return !slices.ContainsFunc(c.survey(ctx, c.view.Load().layout, noBriefing).newestVersions(), func(v int) bool { return v < version.Sixth })
 }
 
 // RestoredPresent returns that of the [Restore], until ListTaken.
@@ -227,6 +216,9 @@ func (c *Cluster) Rewound() time.Duration { return c.view.Load().Rewound }
 func (c *Cluster) Origin() string { return c.view.Load().origin() }
 
 func (l *layout) origin() string { return cmp.Or(l.Origin, l.RestoredFrom, l.Cluster) }
+
+// IsFounder reports whether this node was one of the cluster's first.
+func (c *Cluster) IsFounder() bool { return slices.Contains(c.view.Load().Founders, c.id) }
 
 // RestoredFrom returns the cluster that the backup was of, or "".
 func (c *Cluster) RestoredFrom() string { return c.view.Load().RestoredFrom }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/backup"
-	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -43,12 +42,8 @@ func (b backupLeaders) OrdersSince(ctx context.Context, s, earlier int) (list []
 	return list, count, err
 }
 
-func (b backupLeaders) Exclude(ctx context.Context, list archive.List) error {
-	for i, dids := range [][]string{list.Erased, list.Untracked, list.Blocked} {
-		if err := b.n.order(ctx, []shard.Order{shard.Erase, shard.Untrack, shard.Hide}[i], dids); err != nil {
-			return err
-		}
-	}
-	_, err := b.n.OrderHosts(ctx, list.BlockedHosts, true)
-	return err
+func (b backupLeaders) NoteSchedule(ctx context.Context) error { return b.n.settings.NoteSchedule(ctx) }
+
+func (b backupLeaders) OthersFolder(ctx context.Context) (string, error) {
+	return b.n.settings.OthersFolder(ctx)
 }

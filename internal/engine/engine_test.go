@@ -257,9 +257,13 @@ func TestChosenReposAndCollections(t *testing.T) {
 
 	require.NoError(t, w.node.Close())
 	other := w.cfg
-	other.Collections = nil
+	other.Collections = []string{"*"}
 	_, err = Start(t.Context(), other)
 	require.ErrorContains(t, err, "was created for the collections")
+
+	kept := w.cfg.Collections
+	w.start(func(c *Config) { c.Collections = nil })
+	require.ElementsMatch(t, kept, w.node.Collections(t.Context()))
 }
 
 func TestASwappedRelayIsFollowedAndTheGapSwept(t *testing.T) {

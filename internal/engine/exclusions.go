@@ -27,25 +27,13 @@ func (n *Node) wireErasures() {
 // Erasures reports how far they have come.
 func (n *Node) Erasures() *erasure.Service { return n.erasures }
 
-// beforeOrders returns what to call after the orders, to wait until no restore can undo them.
-func (n *Node) beforeOrders(ctx context.Context, lifting bool, shards ...int) (save func(context.Context) error, err error) {
-	if n.settings.PlacesOrders() {
-		return n.backups.BeforeOrders(ctx, shards...), nil
-	} else if lifting { // It leaves no trace, so a lost order that came back later would undo it.
-		err = n.backups.RecallOrders(ctx, shards...)
-	}
-	return func(ctx context.Context) error { return n.backups.SaveOrders(ctx, shards...) }, err
-}
-
 // lastingOrder also waits until no restore can undo the order.
 func (n *Node) lastingOrder(ctx context.Context, order shard.Order, dids []string) error {
 	if err := checkDIDs(dids); err != nil {
 		return err
 	}
-	save, err := n.beforeOrders(ctx, order == shard.Track || order == shard.Unerase || order == shard.Unhide, n.shardsOfDIDs(dids)...)
-	if err != nil {
-		return err
-	} else if err := n.order(ctx, order, dids); err != nil {
+	save := n.backups.BeforeOrders(ctx, n.shardsOfDIDs(dids)...)
+	if err := n.order(ctx, order, dids); err != nil {
 		return err
 	}
 	return save(ctx)
@@ -69,11 +57,10 @@ func (n *Node) Erase(ctx context.Context, dids []string) error {
 
 // Unerase leaves erased accounts only untracked, so that Track can bring them back. Repeats are harmless.
 func (n *Node) Unerase(ctx context.Context, dids []string) error {
-	var known orders.Set
-	err := checkDIDs(dids)
-	if err == nil && n.settings.PlacesOrders() {
-		known, err = n.settings.Known(ctx, orders.List{Erased: dids}.Lines(orders.Unplaced))
+	if err := checkDIDs(dids); err != nil {
+		return err
 	}
+	known, err := n.settings.Known(ctx, orders.List{Erased: dids}.Lines(orders.Unplaced))
 	if err != nil {
 		return err
 	}

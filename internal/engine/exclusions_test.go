@@ -225,7 +225,7 @@ func TestExclusionsAreListedInPagesAndTakenOnceAtAStart(t *testing.T) {
 	require.ErrorIs(t, w.node.Exclude(ctx, query.Exclusions{Erased: list.Erased, BlockedHosts: []string{"https://a.example/path"}}), query.ErrInvalid)
 	require.Zero(t, listed())
 
-	w.start(func(c *Config) { c.Exclusions = list })
+	w.foundWith(list)
 	require.Equal(t, list, listed())
 	require.NoError(t, w.node.Unhide(ctx, list.Blocked))
 	w.closeSettled()

@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,9 +16,6 @@ import (
 
 // Orders lists the orders and liftings that have places, after a cursor.
 func (n *Node) Orders(ctx context.Context, cursor string, limit int) (query.ExclusionsPage, error) {
-	if !n.settings.PlacesOrders() {
-		return query.ExclusionsPage{}, nil
-	}
 	return n.OrderRows(ctx, n.Shards(), cursor, limit)
 }
 
@@ -35,9 +31,6 @@ func (n *Node) Import(ctx context.Context, list query.Exclusions) (outdated int,
 	named, err := checkList(list, n.hosts.FullName)
 	if err != nil {
 		return 0, err
-	} else if !n.settings.PlacesOrders() {
-		plain := named.WithoutPlaces()
-		return 0, errors.Join(n.Erase(ctx, plain.Erased), n.Untrack(ctx, plain.Untracked), n.Hide(ctx, plain.Blocked), n.HideHosts(ctx, plain.BlockedHosts, true))
 	}
 	lines := named.OnlyExclusions().All()
 	var homes []int
@@ -50,6 +43,8 @@ func (n *Node) Import(ctx context.Context, list query.Exclusions) (outdated int,
 		return 0, err
 	} else if err := known.Check(lines); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
+	} else if err := n.settings.CheckReturns(ctx, lines); err != nil {
+		return 0, err
 	}
 	for _, o := range lines {
 		if !orders.Merge(known[o.Key()], o).Status.Excludes() {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/settings"
 )
 
 func (w *world) excluded() query.Exclusions {
@@ -26,15 +28,69 @@ func (w *world) placedOrders() (all query.Exclusions) {
 	return all
 }
 
-func TestANodeWithAnotherListDoesNotMakeTheFirstNewAgain(t *testing.T) {
+// foundWith replaces the mirror with a new one.
+func (w *world) foundWith(list query.Exclusions) {
+	w.start(func(c *Config) { c.Dir, c.Exclusions = w.t.TempDir(), list })
+}
+
+// refusal restarts the node, which must fail.
+func (w *world) refusal() error {
+	require.NoError(w.t, w.node.Close())
+	node, err := Start(w.t.Context(), w.cfg)
+	if err == nil {
+		w.node = node
+	}
+	require.Error(w.t, err)
+	return err
+}
+
+func TestANodesListActsAtFoundingAndIsOnlyCheckedLater(t *testing.T) {
 	w := newWorld(t, small(22, 3), quiet)
-	first := query.Exclusions{Untracked: []string{w.net.Repo(0).DID()}}
-	second := query.Exclusions{Blocked: []string{w.net.Repo(1).DID()}}
+	ctx, one, other := t.Context(), []string{w.net.Repo(0).DID()}, []string{w.net.Repo(1).DID()}
+	first, second := query.Exclusions{Untracked: one}, query.Exclusions{Erased: other, BlockedHosts: []string{"https://A.example"}}
+	w.foundWith(first)
+	require.Equal(t, first, w.excluded())
+	require.NoError(t, w.node.Track(ctx, one))
+
+	w.cfg.Exclusions = second
+	err := w.refusal()
+	require.ErrorContains(t, err, "exclusions import")
+	require.ErrorContains(t, err, "erased,"+other[0])
 	w.start(func(c *Config) { c.Exclusions = first })
-	require.NoError(t, w.node.Track(t.Context(), first.Untracked))
+	require.Zero(t, w.excluded())
+
+	require.NoError(t, w.node.Exclude(ctx, second))
 	w.start(func(c *Config) { c.Exclusions = second })
-	w.start(func(c *Config) { c.Exclusions = first })
-	require.Equal(t, second, w.excluded())
+	require.NoError(t, w.node.HideHosts(ctx, second.BlockedHosts, false))
+	w.start()
+	require.Equal(t, query.Exclusions{Erased: other}, w.excluded())
+
+	w.cfg.Exclusions = query.Exclusions{Untracked: one, Erased: other} // Its first line may be meant anew.
+	require.ErrorIs(t, w.refusal(), orders.ErrLifted)
+	w.cfg.Exclusions = query.Exclusions{Orders: orders.List(first).Lines(orders.Place(time.Now().UnixMicro()))}
+	require.ErrorIs(t, w.refusal(), settings.ErrNotImported)
+}
+
+func TestAnInterruptedFoundingStillTakesItsList(t *testing.T) {
+	w := newWorld(t, small(29, 3), quiet)
+	list := query.Exclusions{Erased: []string{w.net.Repo(0).DID()}}
+	w.cfg.Dir, w.cfg.Exclusions = t.TempDir(), list
+	w.cfg.AroundLists = func(*Node, func() error) error { return context.Canceled }
+	require.ErrorIs(t, w.refusal(), context.Canceled)
+	w.start(func(c *Config) { c.AroundLists = nil })
+	require.Equal(t, list, w.excluded())
+}
+
+func TestARestoredMirrorTakesTheNodesListAtItsFirstStart(t *testing.T) {
+	w := newWorld(t, small(25, 3), quiet)
+	var file bytes.Buffer
+	require.NoError(t, w.node.Backups().Write(t.Context(), &file, nil))
+	list := query.Exclusions{Erased: []string{w.net.Repo(0).DID()}}
+	w.cfg.Exclusions = list
+	w.restoreAndStart(file.Bytes())
+	require.Equal(t, list, w.excluded())
+	w.cfg.Exclusions.Blocked = []string{w.net.Repo(1).DID()}
+	require.ErrorIs(t, w.refusal(), settings.ErrNotImported)
 }
 
 func TestAnImportUndoesNoLiftingAndLiftsNothing(t *testing.T) {
@@ -63,7 +119,7 @@ func TestAnImportUndoesNoLiftingAndLiftsNothing(t *testing.T) {
 func TestARestoreJudgesItsListByTheBackup(t *testing.T) {
 	w := newWorld(t, small(24, 3), quiet)
 	ctx, standing, other := t.Context(), query.Exclusions{Untracked: []string{w.net.Repo(0).DID()}}, []string{w.net.Repo(1).DID()}
-	w.start(func(c *Config) { c.Exclusions = standing })
+	w.foundWith(standing)
 	require.NoError(t, w.node.Track(ctx, standing.Untracked))
 	require.NoError(t, w.node.Hide(ctx, other))
 	var file bytes.Buffer

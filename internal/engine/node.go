@@ -31,6 +31,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/scrub"
@@ -192,7 +193,11 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 		return nil, err
 	}
 	stored := cluster.StoredShards(disk, cfg.Dir)
-	n.loadIdentities(stored)
+	if n.loadIdentities(stored); stored == 0 {
+		if err := n.settings.NoteFirstStart(); err != nil {
+			return nil, err
+		}
+	}
 	if err := n.cluster.Start(ctx); err != nil {
 		return nil, err
 	}
@@ -368,7 +373,7 @@ func (n *Node) lead(s int, lead *replica.Lead) {
 		}
 		wg.Go(func() { n.refills.await(s, l) })
 		wg.Go(func() {
-			l.PlaceEarlyTracks(func() { _ = n.backups.SaveOrders(l.Context(), s) }) // The schedule tries again each minute.
+			l.PlaceEarlyTracks(func(notes ...orders.Order) error { return n.keepEarlyTracks(l, notes) })
 		})
 		if s == 0 {
 			wg.Go(func() { n.promoteApps(l.Context()) })

@@ -52,9 +52,15 @@ func (n *Node) Track(ctx context.Context, dids []string) error {
 	return n.backups.SaveOrders(ctx, n.shardsOfDIDs(dids)...)
 }
 
+func (n *Node) keepEarlyTracks(l *shard.Leader, notes []orders.Order) error {
+	err := n.settings.Merge(l.Context(), notes)
+	_ = n.backups.SaveOrders(l.Context(), 0, l.ID()) // The schedule tries again each minute.
+	return err
+}
+
 // onlyHastens reports whether a Track need not wait for the bucket: a mirror of the whole network would find the accounts anyway.
 func (n *Node) onlyHastens(ctx context.Context, dids []string) bool {
-	if n.cfg.Chosen || n.cfg.Backups.To == "" || !n.settings.PlacesOrders() || checkDIDs(dids) != nil {
+	if n.cfg.Chosen || n.cfg.Backups.To == "" || checkDIDs(dids) != nil {
 		return false
 	}
 	known, err := n.settings.Known(ctx, orders.List{Untracked: dids}.Lines(orders.Unplaced))

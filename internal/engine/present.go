@@ -12,9 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/shard"
-	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // witnessPatience is how long a shard is waited for before the list is made again, since it may have been lost too.
@@ -60,7 +58,7 @@ func (n *Node) askPresent(ctx context.Context, outdated int) (*shard.Present, er
 		answers, all := make([]shard.Present, n.Shards()), shard.PresentOf(0, nil, nil)
 		asking, cancel := context.WithTimeout(ctx, witnessPatience)
 		err := errors.Join(syncx.Together(witnesses, func(s int) (err error) {
-			answers[s], err = n.presentIn(asking, s)
+			answers[s], err = n.present.Call(asking, s, none{})
 			return err
 		})...)
 		if cancel(); err == nil {
@@ -73,19 +71,4 @@ func (n *Node) askPresent(ctx context.Context, outdated int) (*shard.Present, er
 		}
 		n.cfg.Logger.Warn("a recovered shard waits for the others to say which apps and consumers the mirror has", "shard", outdated, "err", err)
 	}
-}
-
-// presentIn asks an open shard in a way that older programs answer, until the version is raised.
-func (n *Node) presentIn(ctx context.Context, s int) (shard.Present, error) {
-	if n.cluster.ActiveVersion() >= version.Sixth || n.cluster.Recovered(s).Witness {
-		return n.present.Call(ctx, s, none{})
-	}
-	header, err := n.calls.header.Call(ctx, s, none{})
-	apps, appsErr := n.AppsIn(ctx, s)
-	listed, consumersErr := n.calls.consumers.Call(ctx, s, none{})
-	var consumers []store.Consumer
-	for _, c := range listed {
-		consumers = append(consumers, store.Consumer{Name: c.Name, Spec: c.Spec})
-	}
-	return shard.PresentOf(header.Scope, apps, consumers), errors.Join(err, appsErr, consumersErr)
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Recovery is the operator's order to give up some nodes, and to have their shards go on without them.
@@ -28,14 +27,8 @@ type Recovery struct {
 	Confirmed bool `json:"confirmed,omitempty"`
 	// AcceptPartial does nothing but take the partial shards for whole.
 	AcceptPartial bool `json:"accept_partial,omitempty"`
-}
-
-// At returns the order as every node of a cluster that requires a version reads it. An older one would drop the lines that have places.
-func (r Recovery) At(required int) Recovery {
-	if r.Exclusions != nil && required < version.Sixth {
-		r.Exclusions = new(query.Exclusions(orders.List(*r.Exclusions).WithoutPlaces()))
-	}
-	return r
+	// AllTracked does nothing but say that a mirror of chosen repos lacks no track.
+	AllTracked bool `json:"all_tracked,omitempty" cbor:"-"`
 }
 
 // RecoveryReport says what a recovery does, or would do.
@@ -47,7 +40,7 @@ type RecoveryReport struct {
 	BackedUp   time.Time `json:"backed_up,omitzero"`
 	// MayBeOld has those of FromCopy whose node was down or out of touch.
 	MayBeOld []int `json:"may_be_old,omitempty"`
-	// LosesTracks is set if a mirror of chosen repos may forget some. No list has those that were tracked before version 6.
+	// LosesTracks is set if a mirror of chosen repos may forget some, or may have. Its answers are then marked, until AllTracked.
 	LosesTracks bool `json:"loses_tracks,omitempty"`
 	// Unfinished is set if an earlier recovery was interrupted.
 	Unfinished bool `json:"unfinished,omitempty"`
@@ -70,7 +63,13 @@ func (n *Node) registerRecovery() recoveryCall {
 
 // Recover can be repeated after any failure.
 func (n *Node) Recover(ctx context.Context, order Recovery) (RecoveryReport, error) {
-	order = order.At(n.cluster.Versions().Oldest)
+	if order.AllTracked {
+		save := n.backups.BeforeOrders(ctx, 0)
+		if err := n.settings.TurnOn(ctx, orders.LostTracks.Opposite()); err != nil {
+			return RecoveryReport{}, err
+		}
+		return RecoveryReport{}, save(ctx)
+	}
 	result := n.recovery.CallEach(ctx, []cluster.NodeID{n.cluster.FirstLiving(ctx)}, func(cluster.NodeID) Recovery { return order })[0]
 	return result.Resp, result.Err
 }
@@ -85,7 +84,9 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 	}
 	report.Unfinished = len(n.closedShards()) > 0
 	if !order.Confirmed && len(plan.Lost)+len(plan.Forks) == 0 && !report.Unfinished {
-		report.Refilling, err = n.refills.describe(ctx)
+		if report.Refilling, err = n.refills.describe(ctx); err == nil && n.cfg.Chosen {
+			report.LosesTracks, err = n.settings.IsOn(ctx, orders.LostTracks)
+		}
 		return report, err
 	}
 	from, err := n.backupFor(ctx, order, plan.Forks)
@@ -97,7 +98,7 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 		switch {
 		case f.HasCopy:
 			report.FromCopy = append(report.FromCopy, f.Shard)
-			if !plan.IsCurrent(f.Shard) { // An older node only drops this from the answer.
+			if !plan.IsCurrent(f.Shard) {
 				report.MayBeOld = append(report.MayBeOld, f.Shard)
 			}
 		case from != nil:
@@ -109,9 +110,8 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 			report.FromHosts = append(report.FromHosts, f.Shard)
 		}
 	}
-	list, err := n.exclusionsFor(ctx, order, len(plan.Forks)+len(n.closedShards()) > 0)
-	report.LosesTracks = n.cfg.Chosen && len(report.MayBeOld)+len(report.FromBackup)+len(report.FromHosts) > 0
-	if err != nil || !order.Confirmed {
+	list, losesTracks, err := n.exclusionsFor(ctx, order, len(plan.Forks)+len(n.closedShards()) > 0)
+	if report.LosesTracks = losesTracks; err != nil || !order.Confirmed {
 		return report, err
 	} else if err := n.backups.CheckCopies(ctx, plan); err != nil {
 		return report, err
@@ -123,7 +123,7 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 	} else if err := n.backups.Fork(ctx, plan.Forks, from); err != nil {
 		return report, err
 	}
-	if err := n.openShards(ctx, list); err != nil {
+	if err := n.openShards(ctx, list, losesTracks); err != nil {
 		return report, err
 	}
 	n.introduce() // A copy may lack some repos of --dids.

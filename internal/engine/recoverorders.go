@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/backup/archive"
@@ -16,18 +15,18 @@ import (
 	"github.com/larkfeed/atmirror/internal/settings"
 )
 
-func (n *Node) exclusionsFor(ctx context.Context, order Recovery, needed bool) (query.Exclusions, error) {
-	var list archive.List
-	var at time.Time
-	var err error
-	if needed && n.cfg.Backups.To != "" {
-		list.Orders, at, err = backup.KeptExclusions(ctx, n.cfg.Backups.Open, n.cfg.Backups.To, n.ClusterID())
+// exclusionsFor also reports whether the list may lack some tracks.
+func (n *Node) exclusionsFor(ctx context.Context, order Recovery, needed bool) (_ query.Exclusions, losesTracks bool, err error) {
+	var kept backup.Kept
+	if named, _ := archive.SplitAddress(order.Backup); needed { // A salvage leaves its orders beside it.
+		kept, err = backup.KeptExclusions(ctx, n.cfg.Backups.Open, []string{n.cfg.Backups.To, named}, n.ClusterID())
 	}
+	list := archive.List{Orders: kept.Orders}
 	if order.Exclusions != nil {
 		if list.Add(archive.List(*order.Exclusions)); order.NoBackup { // The operator's list must do while the store is down.
 			err = nil
 		}
-	} else if needed && at.IsZero() {
+	} else if needed && (kept.At.IsZero() || n.cfg.Backups.To == "") {
 		err = errors.Join(fmt.Errorf("%w: a recovered shard may have lost orders to erase, untrack or hide: "+
 			"give the latest list with --exclusions, or --no-exclusions if it has lost none", cluster.ErrRefused), err)
 	}
@@ -35,16 +34,19 @@ func (n *Node) exclusionsFor(ctx context.Context, order Recovery, needed bool) (
 	if lifted := orders.SetOf(named.Orders).Check(named.Lines(orders.Unplaced)); lifted != nil { // Before any shard is closed.
 		invalid = fmt.Errorf("%w: %w", cluster.ErrRefused, lifted)
 	}
-	return query.Exclusions(named), errors.Join(err, invalid)
+	return query.Exclusions(named), needed && n.cfg.Chosen && (n.cfg.Backups.To == "" || !kept.HasAllTracks()), errors.Join(err, invalid)
 }
 
 // openShards repeats only the orders that the closed shards may have lost, since others may have been lifted.
-func (n *Node) openShards(ctx context.Context, list query.Exclusions) error {
+func (n *Node) openShards(ctx context.Context, list query.Exclusions, losesTracks bool) error {
 	shards := n.closedShards()
 	if len(shards) == 0 {
 		return nil
 	}
 	hosts, err := n.repeatOrders(ctx, orders.List(list), func(s int) bool { _, closed := shards[s]; return closed })
+	if err == nil && losesTracks {
+		err = n.settings.NoteLostTracks(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -63,13 +65,7 @@ func (n *Node) openShards(ctx context.Context, list query.Exclusions) error {
 // repeatOrders gives the closed shards their part of a list. It returns the hosts that the first must settle before it opens.
 func (n *Node) repeatOrders(ctx context.Context, list orders.List, closed func(shard int) bool) (hosts []string, _ error) {
 	lines := slices.DeleteFunc(list.All(), func(o orders.Order) bool { return !closed(settings.HomeOf(n.cluster, o)) })
-	if !n.settings.PlacesOrders() {
-		for i := range lines {
-			lines[i].Place = max(lines[i].Place, orders.Earliest)
-		}
-		plain := orders.List{Orders: lines}.WithoutPlaces()
-		return plain.BlockedHosts, backupLeaders{n}.Exclude(ctx, archive.List(plain))
-	} else if err := n.settings.Gather(ctx); err != nil {
+	if err := n.settings.Gather(ctx); err != nil {
 		return nil, err
 	}
 	known, err := n.settings.Known(ctx, slices.DeleteFunc(slices.Clone(lines), func(o orders.Order) bool { return o.Place != orders.Unplaced }))

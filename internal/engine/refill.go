@@ -11,16 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/hosts"
-	"github.com/larkfeed/atmirror/internal/orders"
-	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -37,16 +32,13 @@ type refills struct {
 	relisted *rpc.Method[string, hosts.Relisting]
 	reaches  *rpc.Method[[]string, map[string]hosts.Reach]
 	awaited  *rpc.Method[none, string]
-	tracked  *rpc.Method[orders.Place, bool]
-	warnings rate.Sometimes
 
 	regained sync.Map // has the shards whose leaders are here, and have their hosts back
 	waitsFor sync.Map // by shard, in words
 }
 
 func (n *Node) registerRefills() *refills {
-	f := &refills{n: n, warnings: rate.Sometimes{Interval: time.Hour}}
-	f.tracked = query.OnReplica(n.views, "refill.tracked", n.hasTrackBefore)
+	f := &refills{n: n}
 	f.named = rpc.Register(n.cluster.Calls(), "refill.named", rpc.Leader, func(_ context.Context, s, owner int) (map[string]bool, error) {
 		named := map[string]bool{}
 		return named, n.local(s).Hosts(func(host string, loaded bool) {
@@ -100,9 +92,6 @@ func (f *refills) accept(ctx context.Context) error {
 		}
 		ended[s] = cluster.Recovered{At: r.At, Accepted: true}
 	}
-	if len(ended) > 0 && f.n.cluster.ActiveVersion() < version.Sixth && !f.n.cluster.AllKnowSixth(ctx) {
-		return fmt.Errorf("%w: some node's program is too old to mark the answers that lack repos: upgrade it first", cluster.ErrRefused)
-	}
 	return f.n.cluster.EndRecovery(ctx, ended)
 }
 
@@ -123,7 +112,6 @@ func (f *refills) pass(s int, l *shard.Leader, recovered cluster.Recovered) {
 	var unlisted []string
 	for _, step := range []func() error{
 		func() error { return f.regain(ctx, s) },
-		func() error { return f.lostTracks(ctx, l) },
 		func() (err error) {
 			unlisted, err = f.relist(ctx, s, fmt.Sprint(s, recovered.At), refill)
 			return err

@@ -14,7 +14,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // leastSlotWait spaces the writes of a reader that is as fast as the date.
@@ -94,6 +93,9 @@ func Restore(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	for _, warning := range new(from.Info().Loss).Warnings() {
+		cfg.Logger.Warn("the backup is a salvage", "loss", warning)
+	}
 	list, err := cfg.restoreList(ctx, from)
 	if err != nil {
 		return err
@@ -103,19 +105,14 @@ func Restore(ctx context.Context, cfg Config) error {
 		return err
 	}
 	member := cfg.member(db)
-	member.Restore = from.Config()
-	backedUp := member.Restore.Version
-	if cfg.Exclusions, member.Restore.Version = list.left(backedUp); member.Restore.Version > backedUp {
-		cfg.Logger.Warn("the list of exclusions is from after a raise, so the restored cluster is raised too, and cannot go back to an older program",
-			"from", backedUp, "to", member.Restore.Version)
-	}
+	member.Restore, cfg.Exclusions = from.Config(), list.left()
 	member.Restore.HasList = cfg.Exclusions.Len() > 0
 	c := cluster.New(member)
 	leave := settings.RegisterLeaveList(c, cfg.FS, cfg.Dir)
 	loaded := settings.RegisterLoaded(c, db)
 	presents := registerLoadedPresents(c, db)
 	from.CheckLoaded = func() (err error) {
-		if member.Restore.Present, err = judgePresents(ctx, c, presents, from.Info()); err != nil || member.Restore.Version < version.Sixth {
+		if member.Restore.Present, err = judgePresents(ctx, c, presents, from.Info()); err != nil {
 			return err
 		}
 		return list.checkLoaded(ctx, loaded)

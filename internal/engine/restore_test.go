@@ -55,7 +55,7 @@ func (w *world) restoreToThree(list query.Exclusions, waiting func(*Config)) (no
 func TestNodesThatWaitForARestoreAreHeldToItsScopeAndCollections(t *testing.T) {
 	w := newWorld(t, small(16, 3), quiet, func(c *Config) { c.Chosen, c.Collections = true, []string{"app.bsky.feed.post"} })
 	w.awaitScope(store.ChosenRepos)
-	_, errs := w.restoreToThree(query.Exclusions{}, func(c *Config) { c.Chosen, c.Collections = false, nil })
+	_, errs := w.restoreToThree(query.Exclusions{}, func(c *Config) { c.Chosen, c.Collections = false, []string{"*"} })
 	for _, err := range errs {
 		require.ErrorIs(t, err, settings.ErrChosenMirror)
 		require.ErrorContains(t, err, "was created for the collections")

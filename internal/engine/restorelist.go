@@ -13,33 +13,29 @@ import (
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
-
-// listFreshFor is how long after a mirror's last word a restore takes the list in its archive for the latest, without being told.
-const listFreshFor = time.Hour
 
 // restoreList is what a restore knows of the orders that came after its backup.
 type restoreList struct {
 	given query.Exclusions
-	kept  []orders.Order
+	kept  backup.Kept
 	// unanswered refuses the restore, unless the operator has given the latest list.
 	unanswered error
 }
 
 func (cfg *Config) restoreList(ctx context.Context, from *backup.Restoring) (*restoreList, error) {
-	kept, at, err := from.KeptExclusions(ctx, cfg.Backups)
+	kept, err := from.KeptExclusions(ctx, cfg.Backups)
 	if err != nil {
 		return nil, err
 	}
-	l, known := &restoreList{given: cfg.Exclusions, kept: kept}, "the backup"
+	l, at, known := &restoreList{given: cfg.Exclusions, kept: kept}, kept.At, "the backup"
 	if !at.IsZero() {
 		known = at.Format(time.RFC3339) + ", when the mirror last confirmed the list beside its backups"
-		cfg.Logger.Info("the restore carries out the exclusions that the mirror has kept beside its backups", "entries", len(kept), "confirmed", at)
+		cfg.Logger.Info("the restore carries out the exclusions that the mirror has kept beside its backups", "entries", len(kept.Orders), "confirmed", at)
 	}
 	if at.IsZero() && from.LostExclusions() {
 		l.unanswered = backup.ErrNeedsExclusions
-	} else if cfg.DemandsExclusions && time.Since(at).Abs() > listFreshFor {
+	} else if cfg.DemandsExclusions && !kept.Fresh() {
 		l.unanswered = fmt.Errorf("a restore shows again whoever was erased, untracked or hidden after %s: "+
 			"give the latest list with --exclusions, or --no-exclusions if there was nobody (in Go, Exclusions or NoExclusions)", known)
 	}
@@ -87,7 +83,7 @@ func (l *restoreList) check(inBackup func(like []orders.Order) (orders.Set, erro
 	if err != nil {
 		return err
 	}
-	if known.Add(slices.Concat(l.kept, named.Orders)); known[taken.Key()].Status == "" {
+	if known.Add(slices.Concat(l.kept.Orders, named.Orders)); known[taken.Key()].Status == "" {
 		return known.Check(lines)
 	} else if l.unanswered != nil {
 		return fmt.Errorf("the mirror's nodes were started with this list before the backup, so it says nothing of later orders, and %w", l.unanswered)
@@ -95,16 +91,11 @@ func (l *restoreList) check(inBackup func(like []orders.Order) (orders.Set, erro
 	return nil
 }
 
-// left returns the list that the new cluster is to carry out, and that cluster's version.
-// It is the backup's, unless the orders show that the mirror has been raised since: it has dated one itself,
-// or has exported whom it let in. Anybody can date an exclusion.
-func (l *restoreList) left(backupVersion int) (query.Exclusions, int) {
+// left returns the list that the new cluster is to carry out.
+func (l *restoreList) left() query.Exclusions {
 	all := orders.List(l.given)
-	all.Orders = orders.SetOf(all.Orders, l.kept).Sorted()
-	raised := slices.ContainsFunc(l.kept, func(o orders.Order) bool { return o.Place > orders.Earliest }) ||
-		slices.ContainsFunc(all.Orders, func(o orders.Order) bool { return o.Status.Admits() })
-	if backupVersion < version.Sixth && !raised {
-		return query.Exclusions(all.WithoutPlaces()), backupVersion
+	if all.Orders = orders.SetOf(all.Orders, l.kept.Orders).Sorted(); !l.kept.HasAllTracks() {
+		all.Orders = append(all.Orders, orders.LostTracks.On)
 	}
-	return query.Exclusions(all), max(backupVersion, version.Sixth)
+	return query.Exclusions(all)
 }

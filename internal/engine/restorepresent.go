@@ -55,7 +55,7 @@ func registerLoadedPresents(c *cluster.Cluster, db *pebble.DB) loadedPresents {
 
 // judgePresents returns [cluster.Restore.Present]. It waits for a node that is away with a shard's only copy.
 func judgePresents(ctx context.Context, c *cluster.Cluster, nodes loadedPresents, from backup.Info) (string, error) {
-	for c.AllKnowSixth(ctx) {
+	for {
 		shards := map[int]loadedPresent{}
 		for _, result := range nodes.CallNodes(ctx, none{}) {
 			if result.Err != nil && !errors.Is(result.Err, peer.ErrUnreachable) {
@@ -68,7 +68,7 @@ func judgePresents(ctx context.Context, c *cluster.Cluster, nodes loadedPresents
 		if len(shards) == from.Shards {
 			present, agreed := latestPresent(slices.Collect(maps.Values(shards)), from)
 			if agreed {
-				break
+				return "", nil
 			}
 			text, err := json.Marshal(present)
 			return string(text), err
@@ -76,7 +76,6 @@ func judgePresents(ctx context.Context, c *cluster.Cluster, nodes loadedPresents
 			return "", cmp.Or(c.Err(), ctx.Err())
 		}
 	}
-	return "", nil
 }
 
 // latestPresent goes by the latest shard that knows. A consumer may read only some shards, so it stays if any shard of that backup has it.

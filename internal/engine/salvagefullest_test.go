@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/backup/archive"
 	"github.com/larkfeed/atmirror/internal/bucket/membucket"
-	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
@@ -55,21 +54,23 @@ func TestASalvageThatLacksReposDoesNotDisplaceABackupThatHasThem(t *testing.T) {
 	require.Empty(t, loss.Apps)
 }
 
-func TestARepoWhoseStateIsLostKeepsTheRevisionThatTheLogHas(t *testing.T) {
-	network := sized(30, 12, 5)
-	network.Traffic = traffic(500, time.Second/10)
-	w := newWorld(t, network, quiet, oneShard)
-	w.converge()
-	require.NoError(t, w.net.Play(t.Context()))
-	w.converge()
-	did := w.repos()[0].DID()
-	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: bytes.NewReader(w.salvageWithoutStateOf(did))}
-	require.NoError(t, Restore(t.Context(), restored))
-	db := w.openStore(restored.Dir)
-	state, err := store.View{Reader: db}.State(did)
-	require.NoError(t, errors.Join(err, db.Close()))
-	require.Equal(t, w.trueRevs()[did], state.Rev, "an older export would be admitted")
-	w.start(func(c *Config) { c.Dir = restored.Dir })
-	w.converge()
-	w.eventually(w.countsAddUp)
+func TestASalvagedRepoWhoseStateIsLostIsFetchedAgain(t *testing.T) {
+	for _, status := range []string{"", actor.Deactivated} {
+		t.Run(status, func(t *testing.T) {
+			w := newWorld(t, sized(30, 12, 5), quiet, oneShard)
+			w.converge()
+			w.commitTo(w.repos()[0])
+			if w.converge(); status != "" {
+				w.cause("deactivate", 0)
+				w.settlesAs(0, status)
+			}
+			w.restoreAndStart(w.salvageWithoutStateOf(w.repos()[0].DID()))
+			if status != "" {
+				w.settlesAs(0, status)
+				w.cause("activate", 0)
+			}
+			w.converge()
+			w.eventually(w.countsAddUp)
+		})
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
@@ -51,7 +50,7 @@ func TestASalvageThatCannotNameItsReposDisplacesNoBackup(t *testing.T) {
 	_, taken, loss, err := backup.StoreSalvage(ctx, folder, bytes.NewReader(salvage))
 	require.NoError(t, err)
 	require.Empty(t, taken)
-	require.True(t, loss.Exclusions)
+	require.Equal(t, []int{0}, loss.Passed)
 	shard := whole.Bytes()[bytes.Index(whole.Bytes(), []byte("atmirror group")) : whole.Len()-50] // up to the index and the sum
 	require.True(t, bytes.Contains(combined(t, salvage, whole.Bytes()), shard))
 
@@ -66,7 +65,8 @@ func TestASalvageThatCannotNameItsReposDisplacesNoBackup(t *testing.T) {
 
 	w.cfg.Chosen, w.cfg.DIDs = true, nil
 	w.restoreAndStart(salvage)
-	require.Never(t, func() bool { return !w.node.cluster.Recovered(0).Accepted }, 5*time.Second, 100*time.Millisecond, "an empty mirror calls itself whole")
+	w.eventually(func() error { return unless(!w.node.cluster.Recovered(0).Short(), "the refill goes on") })
+	require.Contains(t, w.node.Gaps().Names(), "loss", "an empty mirror calls itself whole")
 }
 
 func TestAConsumerWhoseAckASalvageLostCanStartAgain(t *testing.T) {

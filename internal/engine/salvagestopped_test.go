@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -77,21 +78,27 @@ func (w *world) trueRevs() map[string]atp.Rev {
 	return revs
 }
 
-func combined(t *testing.T, files ...[]byte) []byte {
+func combination(t *testing.T, latest bool, files ...[]byte) *backup.Combined {
 	var chains []*backup.Chain
 	for _, file := range files {
 		path := filepath.Join(t.TempDir(), "backup")
 		require.NoError(t, os.WriteFile(path, file, 0o600))
 		chain, err := backup.OpenChain(path)
 		require.NoError(t, err)
-		defer chain.Close()
+		t.Cleanup(chain.Close)
 		chains = append(chains, chain)
 	}
-	all, err := backup.Combine(chains)
+	all, err := backup.Combine(chains, latest)
 	require.NoError(t, err)
-	var whole bytes.Buffer
-	require.NoError(t, all.WriteWhole(&whole))
-	return whole.Bytes()
+	whole := all.Open()
+	t.Cleanup(func() { whole.Close() })
+	return whole
+}
+
+func combined(t *testing.T, files ...[]byte) []byte {
+	whole, err := io.ReadAll(combination(t, false, files...))
+	require.NoError(t, err)
+	return whole
 }
 
 // rewrite changes each file that a pattern matches. There must be one.

@@ -128,7 +128,7 @@ func TestANodeThatJoinsIsHeldToTheMirrorsCollections(t *testing.T) {
 	w := newWorld(t, small(44, 3), joinable(t), func(c *Config) { c.Collections = []string{"app.bsky.feed.post"} })
 	w.awaitScope(store.WholeNetwork)
 	second := w.newcomer()
-	second.Collections = nil
+	second.Collections = []string{"*"}
 	_, err := Start(t.Context(), second)
 	require.ErrorContains(t, err, `was created for the collections "app.bsky.feed.post", not "*"`)
 }

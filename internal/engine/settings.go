@@ -19,8 +19,9 @@ func (n *Node) wireSettings() {
 	registerLoadedPresents(n.cluster, n.db)
 	n.settings = settings.New(settings.Config{
 		Cluster: n.cluster, Views: n.views, Reads: n.Service, DB: n.db, Logger: n.cfg.Logger,
-		Chosen: n.cfg.Chosen, WholeNetwork: n.cfg.WholeNetwork, Collections: n.env.Collections, Exclusions: n.cfg.Exclusions,
-		FS: n.cfg.FS, Dir: n.cfg.Dir, Exclude: n.Exclude, MergeList: n.mergeList, HostNames: n.hostNames, WaitWhile: n.waitWhile,
+		Chosen: n.cfg.Chosen, WholeNetwork: n.cfg.WholeNetwork, Collections: n.env.Collections, NamesCollections: len(n.cfg.Collections) > 0, Exclusions: n.cfg.Exclusions,
+		BackupTo: n.cfg.Backups.To, FS: n.cfg.FS, Dir: n.cfg.Dir, MergeList: n.mergeList, WaitWhile: n.waitWhile,
+		CheckList:     func(list query.Exclusions) (orders.List, error) { return checkList(list, n.hosts.FullName) },
 		RestoredScope: n.restoredScope, AwaitPresent: n.awaitPresent,
 		Order: onOrder(n, "settings.order", func(ctx context.Context, l *shard.Leader, o shard.SettingsOrder, placed func()) (none, error) {
 			return none{}, l.OrderSettings(ctx, o, placed)
@@ -39,6 +40,7 @@ func (n *Node) wireSettings() {
 			})
 			return known, err
 		}),
+		Returned: query.OnReplica(n.views, "orders.returned", store.View.Returned),
 		Shared: rpc.Register(n.cluster.Calls(), "orders.shared", rpc.Leader, func(ctx context.Context, s int, _ none) (shared shard.Shared, err error) {
 			err = n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) (err error) {
 				shared, err = l.Shared(ctx)
@@ -83,10 +85,7 @@ func (n *Node) OrderHosts(ctx context.Context, hosts []string, hidden bool) (awa
 	if len(names) == 0 || err != nil {
 		return func(context.Context) error { return nil }, err
 	}
-	save, err := n.beforeOrders(ctx, !hidden, 0)
-	if err != nil {
-		return nil, err
-	}
+	save := n.backups.BeforeOrders(ctx, 0)
 	return func(ctx context.Context) error {
 		unsaved := save(ctx)
 		return cmp.Or(n.settings.Spread(ctx, names), unsaved)

@@ -25,7 +25,15 @@ func (l List) Lines(at Place) (lines []Order) {
 }
 
 // All returns the lines in the sequence in which to merge them. It leaves out those that a later one replaces, which might delete records on the way.
-func (l List) All() []Order { return append(SetOf(l.Orders).Sorted(), l.Lines(Unplaced)...) }
+func (l List) All() []Order {
+	placed := slices.Clone(l.Orders)
+	for i, o := range placed {
+		if o.Status == Added && o.Place == Earliest { // It was written when orders got places, and so after every exclusion that has none.
+			placed[i].Place++
+		}
+	}
+	return append(SetOf(placed).Sorted(), l.Lines(Unplaced)...)
+}
 
 // OnlyExclusions leaves out the liftings, and what they lift.
 func (l List) OnlyExclusions() List {
@@ -33,7 +41,7 @@ func (l List) OnlyExclusions() List {
 	return l
 }
 
-// WithoutPlaces is the list for a cluster whose version keeps none.
+// WithoutPlaces sorts the exclusions by kind.
 func (l List) WithoutPlaces() List {
 	plain := List{Erased: slices.Clone(l.Erased), Untracked: slices.Clone(l.Untracked), Blocked: slices.Clone(l.Blocked), BlockedHosts: slices.Clone(l.BlockedHosts)}
 	names := map[Topic]*[]string{Erasure: &plain.Erased, Tracking: &plain.Untracked, Hiding: &plain.Blocked, HostHiding: &plain.BlockedHosts}
@@ -47,24 +55,29 @@ func (l List) WithoutPlaces() List {
 // ErrLifted refuses a list.
 var ErrLifted = errors.New("the list has orders that were lifted, and does not say that they were given again")
 
-// namedLines bounds the text of that error.
-const namedLines = 20
+// Lifted wraps it for some lines.
+func Lifted(lines []Order) error {
+	return fmt.Errorf("%w: %s. Delete those lines, or give each its later time in a column titled ordered_at", ErrLifted, Quote(lines))
+}
+
+// Quote gives the first few lines, for an error.
+func Quote(lines []Order) string {
+	const most = 20
+	var named []string
+	for _, o := range lines[:min(most, len(lines))] {
+		named = append(named, string(o.Status)+","+o.Name)
+	}
+	if len(lines) > most {
+		named = append(named, fmt.Sprintf("and %d more", len(lines)-most))
+	}
+	return strings.Join(named, "; ")
+}
 
 // Check refuses unplaced lines that contradict a lifting in the set. Only the operator knows which came last.
 func (s Set) Check(lines []Order) error {
-	var named []string
-	count := 0
-	for _, o := range lines {
-		if known := s[o.Key()]; o.Place == Unplaced && known.Status.Lifts() {
-			if count++; count <= namedLines {
-				named = append(named, fmt.Sprintf("%s,%s (lifted at %s)", o.Status, o.Name, known.Place))
-			}
-		}
-	}
-	if count == 0 {
+	lines = slices.DeleteFunc(slices.Clone(lines), func(o Order) bool { return o.Place != Unplaced || !s[o.Key()].Status.Lifts() })
+	if len(lines) == 0 {
 		return nil
-	} else if count > namedLines {
-		named = append(named, fmt.Sprintf("and %d more", count-namedLines))
 	}
-	return fmt.Errorf("%w: %s. Delete those lines, or give each its later time in a column titled ordered_at", ErrLifted, strings.Join(named, "; "))
+	return fmt.Errorf("%w; the first was lifted at %s", Lifted(lines), s[lines[0].Key()].Place)
 }

@@ -25,7 +25,7 @@ const (
 	Added     Status = "added"
 	Blocked   Status = "blocked"
 	Unblocked Status = "unblocked"
-	// Taken is said of the digest of a list that a node was started with.
+	// Taken is said of the digest of a list that the mirror has carried out, and of the notes in notes.go.
 	Taken Status = "taken"
 )
 
@@ -73,6 +73,9 @@ type Order struct {
 	Name   string `json:"name"`
 	Place  Place  `json:"ordered_at,omitempty"`
 }
+
+// Undated reports whether it is not known when the order was given.
+func (o Order) Undated() bool { return o.Place <= Earliest }
 
 // Topic is the question that an order settles. Erasure is apart from Tracking, so that no `track` undoes an `erase` that its shard had lost.
 type Topic byte

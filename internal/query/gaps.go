@@ -127,6 +127,9 @@ func (q *Service) readShardGaps(ctx context.Context) (gaps Gaps, kept Kept) {
 	if repos.Pending+repos.Failing > 0 || repos.Known == 0 && shards[0].Header.Scope != store.ChosenRepos {
 		gaps |= gapUnloaded
 	}
+	if shards[0].LacksTracks {
+		gaps |= gapLoss
+	}
 	if repos.Parked > 0 {
 		gaps |= gapParked
 	}

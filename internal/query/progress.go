@@ -56,11 +56,16 @@ type shardProgress struct {
 	Header store.Header
 	Scrub  store.Scrub
 	Hosts  []store.Tallies
+	// LacksTracks is set only by the first shard of a mirror of chosen repos.
+	LacksTracks bool `cbor:",omitempty"`
 }
 
 func readProgress(v store.View, hosts []string) (p shardProgress, err error) {
 	if p.Header, err = v.Header(); err == nil {
 		p.Scrub, err = v.Scrub()
+	}
+	if err == nil && v.Shard == 0 && p.Header.Scope == store.ChosenRepos {
+		p.LacksTracks, err = v.LacksTracks()
 	}
 	if err == nil {
 		p.Hosts, err = mapErr(hosts, v.Tallies)

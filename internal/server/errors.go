@@ -20,7 +20,6 @@ var verdicts = []struct {
 	{cluster.ErrRefused, http.StatusBadRequest, "Refused"},
 	{cluster.ErrStillNeeded, http.StatusConflict, "StillNeeded"},
 	{backup.ErrNotListed, http.StatusServiceUnavailable, NotBackedUp},
-	{backup.ErrNotLifted, http.StatusServiceUnavailable, "NotLifted"},
 }
 
 func explain(err error) error {

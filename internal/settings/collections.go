@@ -87,7 +87,7 @@ func hasFilter(all []collections.Filter, filter collections.Filter) bool {
 // checkCollections refuses a setting that the mirror has never had, since whoever gave it expects a change.
 // An earlier one will do, so that a node can restart unattended. A start that is refused already does not wait to be sure.
 func (s *Service) checkCollections(ctx context.Context, refused bool) error {
-	for setting := s.cfg.Collections; ; {
+	for setting := s.cfg.Collections; s.cfg.NamesCollections; {
 		had, all := s.askFilters(ctx, setting)
 		if len(had) == 0 || hasFilter(had, setting) {
 			return nil
@@ -102,6 +102,7 @@ func (s *Service) checkCollections(ctx context.Context, refused bool) error {
 			return err
 		}
 	}
+	return nil
 }
 
 // askFilters collects the lists that the mirror has had, until it finds the one sought, and reports whether they are all.
@@ -123,6 +124,6 @@ func (s *Service) askFilters(ctx context.Context, sought collections.Filter) (ha
 func filterName(f collections.Filter) string { return cmp.Or(strings.Join(f, ","), "*") }
 
 func otherCollections(first, setting collections.Filter) error {
-	return fmt.Errorf(`this mirror was created for the collections %q, not %q: start it with that setting, and change them with "collections set" (in Go: SetCollections)`,
+	return fmt.Errorf(`this mirror was created for the collections %q, not %q: start it with that setting or with none, and change them with "collections set" (in Go: SetCollections)`,
 		filterName(first), filterName(setting))
 }

@@ -1,13 +1,14 @@
 package settings
 
+// A node carries out its own list of exclusions only at its cluster's birth: at the founding, or after a restore.
+// Every other start only checks it. See journal/lists-act-once.md.
+
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -17,149 +18,89 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// ErrLostOrLifted refuses a start with a list of exclusions.
-var ErrLostOrLifted = errors.New("some of its orders are not in force, and this restored mirror cannot tell whether they were lost or lifted; " +
-	"delete the lines of those that you have lifted, or if there are none, start once without the list and import it")
+// ErrNotImported refuses a start.
+var ErrNotImported = errors.New("it counts only when a mirror is founded or restored, and has lines that this mirror has not carried out. " +
+	"Run `atmirror exclusions import FILE` (or POST /v1/exclusions) against a node that runs, if need be after starting this one without the list")
 
-// digestOf names a list, as taken by one cluster if that is given.
-func digestOf(list query.Exclusions, cluster string) uint64 {
-	text, _ := json.Marshal(list) // Strings and places always marshal.
-	return xxhash.Sum64(append(text, cluster...))
-}
-
-// Taken returns the order which says that a node was started with a list: in one cluster, or without that in any of the mirror's.
+// Taken returns the order which says that the mirror has carried out every line of a list. Releases up to format 6 named a restored cluster in it too.
 func Taken(list query.Exclusions, cluster string) orders.Order {
-	return store.TakenList(digestOf(list, cluster))
+	text, _ := json.Marshal(list) // Strings and places always marshal.
+	return store.TakenList(xxhash.Sum64(append(text, cluster...)))
 }
 
-// occasion is why a node takes a list.
-type occasion int
+// takenMarks returns those of which any shows that the node's list was taken.
+func (s *Service) takenMarks() []orders.Order {
+	list, c := s.cfg.Exclusions, s.cfg.Cluster
+	return []orders.Order{Taken(list, ""), Taken(list, c.ID()), Taken(list, c.RestoredFrom())}
+}
 
-const (
-	anyStart occasion = iota
-	startAfterRestore
-	givenToRestore
-)
+// wasTaken asks every shard, since any may have lost the mark.
+func (s *Service) wasTaken(ctx context.Context) (bool, error) {
+	known, err := s.cfg.Known.CallAll(ctx, s.takenMarks())
+	return len(slices.Concat(known...)) > 0, err
+}
 
-// excludeOnce takes the list that the node was started with, unless the cluster has. So a
-// restart needs no other node, and does not bring back an order that has been lifted since.
-func (s *Service) excludeOnce(ctx context.Context, list query.Exclusions, why occasion) error {
-	plain, restored := query.Exclusions(orders.List(list).WithoutPlaces()), ""
-	if plain.Len() == 0 {
+// applyOwnList undoes no lifting. One from before orders had places has left no row,
+// so a mirror that took lists in those days is not given the undated lines of a known list again.
+func (s *Service) applyOwnList(ctx context.Context) error {
+	list := orders.List(s.cfg.Exclusions).OnlyExclusions()
+	if query.Exclusions(list).Len() == 0 {
 		return nil
-	} else if s.cfg.Cluster.Rewound() != 0 {
-		// What a backup says of a list does not hold for all its shards, which were copied at different moments.
-		restored = s.cfg.Cluster.ID()
 	}
-	digest := digestOf(plain, restored)
-	marks := []orders.Order{Taken(list, restored), store.TakenList(digest)}
+	s.cfg.Logger.Info("taking the list of exclusions; nothing is served until every shard has it", "entries", query.Exclusions(list).Len())
+	taken, err := s.wasTaken(ctx)
+	shards, readErr := s.read.CallAll(ctx, none{})
+	if err = errors.Join(err, readErr); err != nil {
+		return err
+	} else if taken && slices.ContainsFunc(shards, func(has shard.Settings) bool { return has.List != 0 }) {
+		list = orders.List{Orders: slices.DeleteFunc(list.Orders, orders.Order.Undated)}
+	}
+	return s.cfg.MergeList(ctx, query.Exclusions(list))
+}
+
+// checkOwnList refuses a list with a line that was never carried out. One that has passed before needs no other node, whatever has been lifted since.
+func (s *Service) checkOwnList(ctx context.Context) error {
+	if s.cfg.Exclusions.Len() == 0 {
+		return nil
+	}
+	marks := s.takenMarks()
 	for shard := range s.cfg.Cluster.Shards() {
-		if known, err := s.local(shard).KnownOrders(marks); err == nil && len(known) > 0 {
+		if known, err := s.local(shard).KnownOrders(marks[:1]); err == nil && len(known) > 0 {
 			return nil
 		}
 	}
-	s.cfg.Logger.Info("taking the list of exclusions; nothing is served until every shard has it", "entries", plain.Len())
-	first, err := s.read.Call(ctx, 0, none{})
-	if first.List == digest || err != nil {
-		return err
-	} else if taken, err := s.hasTaken(ctx, marks...); taken || err != nil {
-		return err
-	}
-	switch inBackup := first.List == digestOf(plain, ""); {
-	case inBackup && why == anyStart:
-		err = s.checkInForce(ctx, plain)
-	case inBackup && why == startAfterRestore:
-		err = s.excludeUnlessEverywhere(ctx, list, first.List, digest)
-	default:
-		err = s.exclude(ctx, list)
+	s.cfg.Logger.Info("checking the list of exclusions; nothing is served until every shard has answered", "entries", s.cfg.Exclusions.Len())
+	taken, err := s.wasTaken(ctx)
+	if err == nil && !taken {
+		if err = s.checkLines(ctx); errors.Is(err, ErrNotImported) { // A founder may be at it.
+			if err = s.cfg.WaitWhile(ctx, func() bool { found, _ := s.askNodes(ctx); return found.Taking }); err == nil {
+				err = s.checkLines(ctx)
+			}
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("the list of exclusions: %w", err)
-	} else if s.PlacesOrders() {
-		err = s.Merge(ctx, []orders.Order{Taken(list, restored), Taken(list, "")})
-	} else {
-		_, err = s.cfg.Order.Call(ctx, 0, shard.SettingsOrder{List: digest})
-	}
-	if err != nil {
+	} else if err := s.Merge(ctx, marks[:1]); err != nil {
 		return err
 	}
 	return s.Spread(ctx, nil)
 }
 
-// hasTaken asks the other shards too, if the first has none of some marks, since it may have lost them.
-func (s *Service) hasTaken(ctx context.Context, marks ...orders.Order) (bool, error) {
-	if !s.PlacesOrders() {
-		return false, nil
-	} else if known, err := s.Known(ctx, marks); len(known) > 0 || err != nil {
-		return err == nil, err
-	}
-	known, err := s.cfg.Known.CallAll(ctx, marks)
-	return len(slices.Concat(known...)) > 0, err
-}
-
-// excludeUnlessEverywhere does nothing if each shard had taken the list when it was backed up. What it lacks of it was then lifted.
-// The digests are the backup's and this cluster's, which another node may be spreading.
-func (s *Service) excludeUnlessEverywhere(ctx context.Context, list query.Exclusions, digests ...uint64) error {
-	all, err := s.read.CallAll(ctx, none{})
-	if err != nil || !slices.ContainsFunc(all, func(has shard.Settings) bool { return !slices.Contains(digests, has.List) }) {
-		return err
-	}
-	return s.exclude(ctx, list)
-}
-
-// exclude refuses a list that contradicts liftings, unless the mirror had taken it before them. The rest of it then holds.
-func (s *Service) exclude(ctx context.Context, list query.Exclusions) error {
-	news, err := s.withoutFormerLines(ctx, list)
+func (s *Service) checkLines(ctx context.Context) error {
+	list, err := s.cfg.CheckList(s.cfg.Exclusions)
 	if err != nil {
 		return err
 	}
-	refusal := s.cfg.Exclude(ctx, news)
-	if !errors.Is(refusal, orders.ErrLifted) {
-		return refusal
-	}
-	if taken, err := s.hasTaken(ctx, Taken(list, "")); !taken || err != nil {
-		return cmp.Or(err, refusal)
-	}
-	s.cfg.Logger.Warn("some lines of the node's list of exclusions are passed over", "why", refusal)
-	return s.cfg.MergeList(ctx, query.Exclusions(orders.List(list).OnlyExclusions()))
-}
-
-// checkInForce is for a list that was taken either before the mirror's last restore or after it. An order
-// that is not in force may then have been lost or lifted, and only the operator knows which.
-func (s *Service) checkInForce(ctx context.Context, list query.Exclusions) error {
-	wanted, err := s.cfg.HostNames(list.BlockedHosts)
+	lines := list.OnlyExclusions().All()
+	known, err := s.Known(ctx, lines)
 	if err != nil {
 		return err
+	} else if err := known.Check(lines); err != nil {
+		return fmt.Errorf("%w, and then run `atmirror exclusions import FILE`", err)
 	}
-	list.BlockedHosts = wanted
-	orders := func(e query.Exclusions) [][]string {
-		return [][]string{e.Erased, e.Untracked, e.Blocked, e.BlockedHosts}
-	}
-	inForce := map[string][4]bool{}
-	for cursor, more := "", true; more; more = cursor != "" {
-		page, err := s.cfg.Reads.Exclusions(ctx, cursor, 1000)
-		if err != nil {
-			return err
-		}
-		for kind, names := range orders(page.Exclusions) {
-			for _, name := range names {
-				kinds := inForce[name]
-				kinds[kind] = true
-				inForce[name] = kinds
-			}
-		}
-		cursor = page.Cursor
-	}
-	var missing []string
-	for kind, names := range orders(list) {
-		for _, name := range names {
-			if kinds := inForce[name]; !kinds[kind] && !kinds[0] { // An erasure does for any order.
-				missing = append(missing, name)
-			}
-		}
-	}
+	missing := slices.DeleteFunc(known.News(lines), func(o orders.Order) bool { return known[o.Key()].Status == o.Status })
 	if len(missing) > 0 {
-		return fmt.Errorf("%w: %s", ErrLostOrLifted, strings.Join(missing, " "))
+		return fmt.Errorf("%w. The lines: %s", ErrNotImported, orders.Quote(missing))
 	}
 	return nil
 }

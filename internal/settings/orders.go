@@ -2,6 +2,7 @@ package settings
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/orders"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/version"
@@ -17,9 +20,6 @@ import (
 
 // ordersAtOnce is how many the shards together are sent.
 const ordersAtOnce = 10_000
-
-// PlacesOrders reports whether the cluster's version keeps each order with its place.
-func (s *Service) PlacesOrders() bool { return s.cfg.Cluster.ActiveVersion() >= version.Sixth }
 
 // HomeOf returns the shard that places the orders with o's key.
 func HomeOf(c *cluster.Cluster, o orders.Order) int {
@@ -52,13 +52,32 @@ func (s *Service) atHomes(ctx context.Context, list []orders.Order, fn func(cont
 
 // Known returns the mirror's orders with the keys of some others.
 func (s *Service) Known(ctx context.Context, like []orders.Order) (orders.Set, error) {
+	found, err := s.askHomes(ctx, s.cfg.Known, like)
+	return orders.SetOf(found), err
+}
+
+func (s *Service) askHomes(ctx context.Context, call *rpc.Method[[]orders.Order, []orders.Order], list []orders.Order) ([]orders.Order, error) {
 	found := make([][]orders.Order, s.cfg.Cluster.Shards())
-	err := s.atHomes(ctx, like, func(ctx context.Context, home int, chunk []orders.Order) error {
-		known, err := s.cfg.Known.Call(ctx, home, chunk)
-		found[home] = append(found[home], known...)
+	err := s.atHomes(ctx, list, func(ctx context.Context, home int, chunk []orders.Order) error {
+		part, err := call.Call(ctx, home, chunk)
+		found[home] = append(found[home], part...)
 		return err
 	})
-	return orders.SetOf(found...), err
+	return slices.Concat(found...), err
+}
+
+// CheckReturns refuses undated lines that would purge an account which has been out before, and was let back in at an unknown time.
+func (s *Service) CheckReturns(ctx context.Context, lines []orders.Order) error {
+	if s.cfg.Cluster.ActiveVersion() < version.Seventh {
+		return nil
+	}
+	returned, err := s.askHomes(ctx, s.cfg.Returned, slices.DeleteFunc(slices.Clone(lines), func(o orders.Order) bool {
+		return !o.Undated() || o.Status != orders.Erased && o.Status != orders.Untracked
+	}))
+	if err != nil || len(returned) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: %w", query.ErrInvalid, orders.Lifted(returned))
 }
 
 // Merge carries out those of some orders that are later than the mirror's own. Those about hosts have yet to be spread.
@@ -76,10 +95,8 @@ func (s *Service) Shared(ctx context.Context) ([]orders.Order, error) {
 }
 
 // Gather gives the first shard what the others know and it has lost. It passes over those that do not answer soon.
-func (s *Service) Gather(ctx context.Context) (err error) {
-	if s.PlacesOrders() {
-		_, err = s.cfg.Gather.Call(ctx, 0, none{})
-	}
+func (s *Service) Gather(ctx context.Context) error {
+	_, err := s.cfg.Gather.Call(ctx, 0, none{})
 	return err
 }
 
@@ -113,11 +130,6 @@ func (s *Service) hasGathered(first *shard.Leader) bool {
 // gatherAll goes on until every shard has been heard.
 func (s *Service) gatherAll(first *shard.Leader) {
 	ctx := first.Context()
-	if !first.PlacesOrders() {
-		for !first.PlacesOrders() && syncx.Sleep(ctx, time.Second) {
-		}
-		first.SettingsChanged().Raise() // The others now keep its hidden hosts as orders.
-	}
 	for ctx.Err() == nil && (s.GatherTo(ctx, first) != nil || !s.hasGathered(first)) {
 		syncx.Sleep(ctx, time.Second)
 	}
@@ -125,6 +137,6 @@ func (s *Service) gatherAll(first *shard.Leader) {
 
 // CatchUp runs on each new leader of the other shards, which may have gone back in time unknown to the first.
 func (s *Service) CatchUp(l *shard.Leader) {
-	for ctx := l.Context(); l.PlacesOrders() && s.Follow(ctx, l, nil) != nil && syncx.Sleep(ctx, time.Second); {
+	for ctx := l.Context(); s.Follow(ctx, l, nil) != nil && syncx.Sleep(ctx, time.Second); {
 	}
 }

@@ -56,12 +56,13 @@ type Config struct {
 	// These are the node's own settings.
 	Chosen, WholeNetwork bool
 	Collections          collections.Filter
+	NamesCollections     bool // Otherwise it goes by whichever the mirror keeps.
 	Exclusions           query.Exclusions
+	BackupTo             string
 
-	// Exclude imports a list. MergeList also takes its liftings, and passes over lines that contradict one. HostNames gives hosts their full names.
-	Exclude   func(context.Context, query.Exclusions) error
+	// MergeList carries out a list with its liftings, and passes over lines that contradict one. CheckList gives hosts their full names.
 	MergeList func(context.Context, query.Exclusions) error
-	HostNames func([]string) ([]string, error)
+	CheckList func(query.Exclusions) (orders.List, error)
 	// WaitWhile returns once something has ceased to hold, or the node has stopped.
 	WaitWhile func(context.Context, func() bool) error
 	// RestoredScope is the one that all shards are about to take after a restore, or zero. AwaitPresent returns once they have.
@@ -76,6 +77,8 @@ type Config struct {
 	Gather *rpc.Method[none, none]
 	Known  *rpc.Method[[]orders.Order, []orders.Order]
 	Shared *rpc.Method[none, shard.Shared]
+	// Returned runs [store.View.Returned].
+	Returned *rpc.Method[[]orders.Order, []orders.Order]
 }
 
 // Service is one node's part in the agreement.
@@ -84,8 +87,11 @@ type Service struct {
 	read    *rpc.Method[none, shard.Settings]
 	history *rpc.Method[none, history]
 	survey  *rpc.NodeMethod[none, evidence]
+	folder  *rpc.NodeMethod[none, string]
 	// keepsScope is set if the node's setting agreed with its data, so that it has asked nobody.
 	keepsScope bool
+	// pastLists is set once the node has no list left to carry out.
+	pastLists atomic.Bool
 	// gathered is the Done channel of the last leader of the first shard that has heard all the others.
 	gathered atomic.Value
 }
@@ -104,15 +110,16 @@ func New(cfg Config) *Service {
 	})
 	s.history = query.OnReplica(cfg.Views, "settings.history", func(v store.View, _ none) (history, error) { return historyOf(v) })
 	s.survey = rpc.RegisterNode(cfg.Cluster.Calls(), "settings.survey", func(context.Context, none) (evidence, error) {
-		return evidence{s.scopeBy(s.lastHeader), s.localFilters()}, nil
+		return evidence{s.scopeBy(s.lastHeader), s.localFilters(), cfg.Exclusions.Len() > 0 && !s.pastLists.Load()}, nil
 	})
+	s.folder = rpc.RegisterNode(cfg.Cluster.Calls(), "settings.folder", func(context.Context, none) (string, error) { return cfg.BackupTo, nil })
 	cluster.BeforeJoining(cfg.Cluster, "settings.newcomer", s.tellNewcomer, s.checkJoin)
 	return s
 }
 
 // Follow brings a shard up to the first, and waits until the accounts of some hosts have been hidden or shown.
 func (s *Service) Follow(ctx context.Context, l *shard.Leader, hosts []string) error {
-	if l.ID() != 0 && l.PlacesOrders() {
+	if l.ID() != 0 {
 		if shared, err := s.Shared(ctx); err != nil {
 			return err
 		} else if err := l.MergeOrders(ctx, shared); err != nil {

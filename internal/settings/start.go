@@ -14,6 +14,8 @@ import (
 type evidence struct {
 	Scope   scopeEvidence
 	Filters []collections.Filter // that it has ever had
+	// Taking is set while some node may yet carry out its list of exclusions.
+	Taking bool `cbor:",omitempty"`
 }
 
 // CheckStart refuses a node whose settings contradict its mirror's. One that has a refusal already does not wait to be sure of more.
@@ -38,8 +40,8 @@ func (s *Service) tellNewcomer(ctx context.Context) evidence {
 // checkJoin is CheckStart for an empty node that is no member yet.
 func (s *Service) checkJoin(found evidence) error {
 	found.Scope.add(s.scopeBy(s.storedHeader))
-	refusal := s.judgeScope(found.Scope)
-	if len(found.Filters) > 0 && !hasFilter(found.Filters, s.cfg.Collections) {
+	refusal := errors.Join(s.judgeScope(found.Scope), s.remove(firstStartFile)) // It founds nothing, even in a founder's place.
+	if s.cfg.NamesCollections && len(found.Filters) > 0 && !hasFilter(found.Filters, s.cfg.Collections) {
 		refusal = errors.Join(refusal, otherCollections(found.Filters[0], s.cfg.Collections))
 	}
 	return refusal
@@ -54,6 +56,7 @@ func (s *Service) askNodes(ctx context.Context) (found evidence, most bool) {
 		if peer.Err == nil {
 			found.Scope.add(peer.Resp.Scope)
 			found.Filters = append(found.Filters, peer.Resp.Filters...)
+			found.Taking = found.Taking || peer.Resp.Taking
 			answered++
 		}
 	}

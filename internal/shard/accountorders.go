@@ -7,7 +7,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // mergedAtOnce bounds the repos that one merge has in hand, and the shared orders in one entry.
@@ -18,9 +17,6 @@ var statusesOf = map[Order][]orders.Status{
 	Track: {orders.Tracked}, Untrack: {orders.Untracked}, Erase: {orders.Erased}, Unerase: {orders.Unerased, orders.Untracked},
 	Hide: {orders.Blocked}, Unhide: {orders.Unblocked},
 }
-
-// PlacesOrders reports whether the shard's version keeps each order with its place.
-func (l *Leader) PlacesOrders() bool { return l.log.Version() >= version.Sixth }
 
 // eachOrdered is eachInTurn for a step that returns orders. Their rows go into the log with the repo's state.
 func (l *Leader) eachOrdered(ctx context.Context, dids []string, step func(i int, r *repo) []orders.Order, queued func()) error {
@@ -59,7 +55,7 @@ func (r *repo) lastOrder(topic orders.Topic) orders.Order {
 
 // place returns the rows for an instruction that is about to be carried out. A repeat gets a new place too, since the shard may have lost its opposite.
 func (r *repo) place(order Order) (rows []orders.Order) {
-	if len(statusesOf[order]) == 0 || order == Unerase && r.ErasedAs == 0 || !r.l.PlacesOrders() {
+	if len(statusesOf[order]) == 0 || order == Unerase && r.ErasedAs == 0 {
 		return nil
 	}
 	for _, status := range statusesOf[order] {
@@ -71,9 +67,6 @@ func (r *repo) place(order Order) (rows []orders.Order) {
 
 // MergeOrders carries out those of some orders that are later than the shard's own.
 func (l *Leader) MergeOrders(ctx context.Context, list []orders.Order) error {
-	if !l.PlacesOrders() {
-		return entry.ErrStopped // This node has yet to hear of the raise, so the caller tries again.
-	}
 	for chunk := range slices.Chunk(list, mergedAtOnce) {
 		var shared, own []orders.Order
 		var dids []string

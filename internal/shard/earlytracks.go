@@ -24,13 +24,12 @@ func countedRepos(h *store.Header) (repos int64) {
 
 // fitTracksPlaced comes before the leader's first entry.
 func (l *Leader) fitTracksPlaced() {
-	places := l.PlacesOrders()
-	l.log.Note(func(h *store.Header) { h.TracksPlaced = l.Chosen() && (h.TracksPlaced || places && h.LastRepo == 0) })
+	l.log.Note(func(h *store.Header) { h.TracksPlaced = l.Chosen() && (h.TracksPlaced || h.LastRepo == 0) })
 }
 
 // PlaceEarlyTracks gives an order to each repo that was chosen before the raise, or by a narrowing, so that lists have it too.
-// It calls upload once they are written.
-func (l *Leader) PlaceEarlyTracks(upload func()) {
+// It calls upload once they are written, with a note if they are too many.
+func (l *Leader) PlaceEarlyTracks(upload func(notes ...orders.Order) error) {
 	select {
 	case <-l.running:
 		l.spawn(func() error { return l.placeEarlyTracks(upload) })
@@ -38,25 +37,25 @@ func (l *Leader) PlaceEarlyTracks(upload func()) {
 	}
 }
 
-func (l *Leader) placeEarlyTracks(upload func()) error {
+func (l *Leader) placeEarlyTracks(upload func(notes ...orders.Order) error) error {
 	if !l.Chosen() {
 		return nil
 	}
-	for !l.PlacesOrders() {
+	var done bool
+	var repos int64
+	var notes []orders.Order
+	if l.log.Locked(func(h *store.Header) { done, repos = h.TracksPlaced, countedRepos(h) }); repos*int64(l.env.Shards) > mostEarlyTracks {
+		notes = append(notes, orders.TracksUnlisted) // Whether they were all chosen early is not on record.
+	} else if done {
+		return nil
+	} else if done, err := l.scanEarlyTracks(); !done {
+		return err
+	}
+	for upload(notes...) != nil {
 		if !syncx.Sleep(l.ctx, time.Second) {
 			return nil
 		}
 	}
-	var done bool
-	var repos int64
-	if l.log.Locked(func(h *store.Header) { done, repos = h.TracksPlaced, countedRepos(h) }); done {
-		return nil
-	} else if repos*int64(l.env.Shards) > mostEarlyTracks {
-		l.logger.Warn("too many repos are chosen for a list to name them, so only backups have those that were chosen until now", "repos", repos)
-	} else if done, err := l.scanEarlyTracks(); !done {
-		return err
-	}
-	upload()
 	return l.log.Commit(l.ctx, func(e *entry.Entry) { e.Header.TracksPlaced = true })
 }
 

@@ -33,7 +33,7 @@ type SettingsOrder struct {
 	// Collections has the highest order of any shard, which after a restore may be above the first one's.
 	Collections   *Collections
 	Hosts         HostSet
-	List          uint64
+	List          uint64 // is never set
 	RestoreListed string
 }
 
@@ -62,7 +62,7 @@ func (l *Leader) SettingsChanged() syncx.Signal { return l.settings.changed }
 func (l *Leader) OrderSettings(ctx context.Context, o SettingsOrder, placed func()) error {
 	return l.changeSettings(ctx, func(e *entry.Entry) error {
 		placed()
-		e.Header.Excluded, e.Header.RestoreListed = cmp.Or(o.List, e.Header.Excluded), cmp.Or(o.RestoreListed, e.Header.RestoreListed)
+		e.Header.RestoreListed = cmp.Or(o.RestoreListed, e.Header.RestoreListed)
 		l.placeHosts(e, o.Hosts)
 		if c := o.Collections; c != nil {
 			return l.setCollections(e, Collections{c.Filter, max(e.Header.FilterChange.Order, c.Order) + 1})

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
 	"strconv"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
@@ -73,6 +75,32 @@ func (v View) KnownOrders(like []orders.Order) (known []orders.Order, _ error) {
 	return known, nil
 }
 
+// LacksTracks reports whether [orders.LostTracks] is on.
+func (v View) LacksTracks() (bool, error) {
+	known, err := v.KnownOrders(orders.LostTracks.Orders())
+	return orders.SetOf(known).IsOn(orders.LostTracks), err
+}
+
+// Returned picks the orders about accounts that were gone and have come back, with no row that says who let them in.
+func (v View) Returned(list []orders.Order) (returned []orders.Order, _ error) {
+	for _, o := range list {
+		var loads []Load
+		last, err := v.Order(orders.Key{Topic: orders.Tracking, Name: o.Name})
+		state, stateErr := v.State(o.Name)
+		if err = errors.Join(err, stateErr); err == nil && state.InLog.Load != 0 {
+			loads, err = v.Loads(ChangeLog{}, state.InLog.Load-1, state.InLog.Load, 1)
+		}
+		if err != nil {
+			return nil, err
+		}
+		wasOut := actor.IsRemoval(state.InLog.Reason) || len(loads) > 0 && loads[0].Returned
+		if wasOut && !state.Removed() && !last.Status.Lifts() {
+			returned = append(returned, o)
+		}
+	}
+	return returned, nil
+}
+
 // OrderRows returns up to n of the orders that have rows, after a key.
 func (v View) OrderRows(after orders.Key, n int) (rows []orders.Order, err error) {
 	err = v.ScanValues(v.Shard.Key(kv.TagOrder), kv.After([]byte(kv.Key{byte(after.Topic)}.Str(after.Name))), func(rest, value []byte) error {
@@ -84,6 +112,20 @@ func (v View) OrderRows(after orders.Key, n int) (rows []orders.Order, err error
 		return StopUnless(len(rows) < n)
 	})
 	return rows, err
+}
+
+// OrdersIn returns those that a batch of the shard's rows sets.
+func (s Shard) OrdersIn(batch []byte) (all []orders.Order, failure error) {
+	rows, lists := s.Key(kv.TagOrder), s.Key(kv.TagExclusion)
+	err := kv.EachRow(batch, func(row kv.Row) {
+		if rest, found := bytes.CutPrefix(row.Key, rows); found && !row.Deleted {
+			o, err := decodeOrder(string(rest[1:]), row.Value)
+			all, failure = append(all, o), errors.Join(failure, err)
+		} else if rest, found := bytes.CutPrefix(row.Key, lists); found && !row.Deleted && Exclusion(rest[0]) <= HiddenHost {
+			all = append(all, Excluded{Exclusion(rest[0]), string(rest[1:])}.order())
+		}
+	})
+	return all, errors.Join(err, failure)
 }
 
 // Orders returns all of them from a topic on. Of hosts that have no row, only the first shard's word counts.

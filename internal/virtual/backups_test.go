@@ -269,15 +269,8 @@ func scheduleAndErasure(a *archived) {
 	a.found("")
 	a.commit(0, time.Minute)
 	a.awaitScheduled()
-	a.bucket.Before(func(_ context.Context, verb, key string) error {
-		if verb == "Get" && strings.Contains(key, "/large") {
-			t.Error("a backup has read its base's records")
-		}
-		return nil
-	})
 	want := a.commit(0, time.Minute)
 	before := a.awaitScheduled()
-	a.bucket.Before(nil)
 
 	// The cluster dies as soon as it has taken the orders, and its successor before it has a backup of its own.
 	list := query.Exclusions{Erased: a.did(0), Untracked: a.did(1), Blocked: a.did(2), BlockedHosts: []string{"https://spam.example"}}

@@ -152,12 +152,6 @@ func flippedRecordInTheBase(a *archived) {
 	data := a.object(large)
 	data[len(data)/2] ^= 1
 	require.NoError(a.t, a.bucket.Put(a.ctx, large, bytes.NewReader(data)))
-	stored, err := backup.OpenStored(a.ctx, a.bucket.Open, folder)
-	require.NoError(a.t, err)
-	for _, chain := range stored.Manifest.Shards {
-		chain.Last().Checked = time.Now().Add(-24 * time.Hour)
-	}
-	require.NoError(a.t, stored.Finish(a.ctx, stored.Manifest))
 	require.Equal(a.t, 1, a.save().WholeShards)
 	require.NoError(a.t, a.verify(folder))
 }

@@ -269,7 +269,11 @@ func firstShardGoesBack(a *archived) {
 			healthy = append(healthy, a.did(i)...)
 		}
 	}
-	a.restartAllWith(func(cfg *engine.Config) { cfg.Exclusions.Untracked = healthy[:1] })
+	standing := query.Exclusions{Untracked: healthy[:1], Erased: healthy[2:3]}
+	require.NoError(a.t, a.nodes[0].Exclude(a.ctx, standing))
+	a.restartAllWith(func(cfg *engine.Config) { cfg.Exclusions = standing })
+	a.awaitErasure(healthy[2])
+	require.NoError(a.t, errors.Join(a.nodes[0].Unerase(a.ctx, standing.Erased), a.nodes[0].Track(a.ctx, standing.Erased)))
 	info, err := a.nodes[0].Repo(a.ctx, healthy[1])
 	require.NoError(a.t, errors.Join(err, a.nodes[0].Track(a.ctx, healthy[:1]), a.nodes[0].HideHosts(a.ctx, []string{info.Host}, true)))
 	goBack(a.holderOf(0))

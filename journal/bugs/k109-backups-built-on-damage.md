@@ -6,8 +6,8 @@
 
 **Cause.** A backup of changes read only the small rows of its base.
 
-**Fix.** It reads all of the base first, and sends a damaged shard whole. A chain is read at most every 20 hours, so damage can still spoil that many hours of more frequent backups.
+**Fix.** It reads all of the base first, and sends a damaged shard whole. At first a chain was read at most every 20 hours, so damage still spoilt that many hours of more frequent backups. Now each backup reads it.
 
-**Cost.** A daily backup downloads as much as a restore. That was not timed.
+**Cost.** Each backup downloads as much as a restore. That was not timed.
 
 **Test.** `flippedRecordInTheBase` in `virtual.TestWritersOfOneBucket`.

@@ -57,35 +57,31 @@ func TestAPartOutlastsBrokenConnections(t *testing.T) {
 	})
 }
 
-func TestAListThatArrivesLateUndoesNoOrder(t *testing.T) {
+func TestTheLastListOfAnOldReleaseCountsAndNamesNoTracks(t *testing.T) {
 	a, ctx, c := &Archive{Bucket: new(membucket.Bucket)}, t.Context(), Cluster{ID: "c", Shards: 1}
 	require.NoError(t, a.Claim(ctx, c))
 	_, err := a.NoteListed(ctx, c, time.Now())
 	require.NoError(t, err)
-	_, at, err := a.Exclusions(ctx, c.ID)
-	require.True(t, err == nil && at.IsZero(), "a shard has no list")
+	have, err := a.Exclusions(ctx, c.ID)
+	require.True(t, err == nil && have.At.IsZero(), "a shard has no list")
 
 	want := List{Erased: []string{"did:web:a.example"}}
-	// A new leader, or the same one's next try, overtakes an upload.
-	for _, later := range [][2]uint64{{6, 1}, {5, 10}} {
-		require.NoError(t, a.PutList(ctx, c.ID, 0, 5, 9, func(ShardList) (ShardList, error) {
-			return ShardList{}, a.PutList(ctx, c.ID, 0, later[0], later[1], func(last ShardList) (ShardList, error) { return ShardList{want, last.Mark + "+"}, nil })
-		}))
-		have, at, err := a.Exclusions(ctx, c.ID)
-		require.True(t, err == nil && !at.IsZero())
-		require.Equal(t, want, have)
-	}
+	require.NoError(t, a.putJSON(ctx, listDir(c.ID, 0)+"000000000001-000000000006-000000000001.json", ShardList{List: want}))
+	require.NoError(t, a.putJSON(ctx, listDir(c.ID, 0)+"000000000001-000000000005-000000000009.json", ShardList{}))
+	have, err = a.Exclusions(ctx, c.ID)
+	require.True(t, err == nil && !have.At.IsZero() && have.Unplaced)
+	require.Equal(t, want, have.List)
 }
 
 func TestAClaimThatArrivesLateLeavesTheListsWhole(t *testing.T) {
 	a, ctx, c := &Archive{Bucket: new(membucket.Bucket)}, t.Context(), Cluster{ID: "c", Shards: 1}
 	require.NoError(t, a.Claim(ctx, c))
-	require.NoError(t, a.PutList(ctx, c.ID, 0, 1, 1, func(last ShardList) (ShardList, error) { return last, nil }))
+	require.NoError(t, a.ReplaceOrders(ctx, c.ID, 0, nil, Kept{}))
 	_, err := a.NoteListed(ctx, c, time.Now())
 	require.NoError(t, err)
 
 	require.NoError(t, a.putClaim(ctx, c)) // The heartbeat and the first backup also found the folder new.
-	_, at, err := a.Exclusions(ctx, c.ID)
+	have, err := a.Exclusions(ctx, c.ID)
 	require.NoError(t, err)
-	require.NotZero(t, at)
+	require.NotZero(t, have.At)
 }

@@ -152,7 +152,7 @@ func (a *Archive) ReplaceOrders(ctx context.Context, cluster string, shard int, 
 }
 
 // addLists returns for how many shards a cluster has stored all.
-func (a *Archive) addLists(ctx context.Context, all *List, c Cluster) (shards int, _ error) {
+func (a *Archive) addLists(ctx context.Context, all *Listed, c Cluster) (shards int, _ error) {
 	folders := map[string][]string{}
 	for _, dir := range []string{listsDir(c.ID), ordersDir(c.ID)} {
 		keys, err := bucket.Keys(ctx, a, dir)
@@ -170,6 +170,7 @@ func (a *Archive) addLists(ctx context.Context, all *List, c Cluster) (shards in
 		}
 		if all.Add(List{Orders: kept.Orders.Sorted()}); kept.List != nil {
 			all.Add(kept.List.List)
+			all.Unplaced = true
 		}
 		if kept.Whole || kept.List != nil {
 			shards++

@@ -34,7 +34,7 @@ type Part struct {
 	Erased Erasure `json:"erased"`
 	// Mark went through the shard's log after the part's snapshot. A shard that lacks it has not come from that state.
 	Mark string `json:"mark,omitempty"`
-	// Checked is when all of the chain before it was last read, or else when that began.
+	// Checked is when all of the chain before it was read.
 	Checked time.Time `json:"checked,omitzero"`
 	// Short is set if the shard lacks repos that it had, with the operator's knowledge.
 	Short bool `json:"short,omitempty"`

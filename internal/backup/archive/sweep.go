@@ -30,12 +30,16 @@ func (a *Archive) Sweep(ctx context.Context, finished ID, before time.Time, upTo
 	if err != nil {
 		return err
 	}
+	isOld, err := a.olderThan(ctx, before, finished)
+	if err != nil {
+		return err
+	}
 	// Every backup has parts under its own ID, and names the one before it. That finds those which a listing has left out.
 	ids := slices.AppendSeq(slices.Clone(listed), maps.Values(unneeded))
 	slices.Sort(ids)
 	var expired []string
 	var doubt error
-	var doubted ID
+	var doubted, unlinked ID
 	needed, wasNeeded := map[string]bool{}, map[string]bool{}
 	ids = slices.Compact(ids)
 	for i := 0; i < len(ids); i++ {
@@ -51,7 +55,7 @@ func (a *Archive) Sweep(ctx context.Context, finished ID, before time.Time, upTo
 		case err != nil && (id == finished || !missing && !errors.Is(err, ErrDamaged)):
 			return err
 		case missing && !slices.Contains(listed, id):
-		case id < finished && began.Before(before):
+		case id < finished && began.Before(before) && isOld(id):
 			if expired = append(expired, id.key()); err == nil {
 				for _, p := range slices.Concat(m.Shards...) {
 					wasNeeded[p.Dir] = true
@@ -65,6 +69,9 @@ func (a *Archive) Sweep(ctx context.Context, finished ID, before time.Time, upTo
 				doubted = max(doubted, id)
 			}
 		default:
+			if m.Previous == "" { // Up to format 5 none named it, so an earlier one may be left out of the listings.
+				unlinked = max(unlinked, id)
+			}
 			for _, p := range slices.Concat(m.Shards...) {
 				needed[p.Dir] = true
 			}
@@ -73,7 +80,9 @@ func (a *Archive) Sweep(ctx context.Context, finished ID, before time.Time, upTo
 	if err := a.Delete(ctx, expired...); err != nil {
 		return err
 	}
-	isUnneeded := func(dir string) bool { return !needed[dir] && idOfDir(dir) > doubted && idOfDir(dir) <= upTo }
+	isUnneeded := func(dir string) bool {
+		return !needed[dir] && idOfDir(dir) > doubted && idOfDir(dir) >= unlinked && idOfDir(dir) <= upTo
+	}
 	maps.DeleteFunc(unneeded, func(dir string, of ID) bool {
 		return !isUnneeded(dir) || strings.HasSuffix(dir, salvageSuffix) && !wasNeeded[dir] && upTo.Time().Sub(of.Time()) < AbandonedAfter
 	})
@@ -86,6 +95,30 @@ func (a *Archive) Sweep(ctx context.Context, finished ID, before time.Time, upTo
 		return fmt.Errorf("the bucket keeps versions of deleted objects, so the nodes must be allowed to list and delete versions: %w", err)
 	}
 	return errors.Join(doubt, a.forgetReservations(ctx, finished.Time().Add(-AbandonedAfter)))
+}
+
+// olderThan returns what tells whether a backup is from before a time by the store's clock too, since its writer's may have been slow.
+// That clock only measures how long before another backup it was uploaded, so it need not be right itself.
+func (a *Archive) olderThan(ctx context.Context, before time.Time, other ID) (func(ID) bool, error) {
+	if before.IsZero() {
+		return func(ID) bool { return false }, nil
+	}
+	m, err := a.Manifest(ctx, other)
+	if err != nil {
+		return nil, err
+	}
+	uploaded := map[string]time.Time{}
+	for object, err := range a.List(ctx, backupsDir) {
+		if err != nil {
+			return nil, err
+		}
+		uploaded[object.Key] = object.Uploaded
+	}
+	return func(id ID) bool {
+		at, listed := uploaded[id.key()]
+		otherAt, otherListed := uploaded[other.key()]
+		return listed && otherListed && (at.IsZero() || m.Began.Add(at.Sub(otherAt)).Before(before))
+	}, nil
 }
 
 // addOwnChains notes what a backup needs by its parts' descriptions. It reports whether every shard has one.

@@ -13,13 +13,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/bucket"
 	"github.com/larkfeed/atmirror/internal/bucket/membucket"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // omitting leaves the keys that contain a text out of its listings.
@@ -109,12 +107,7 @@ func TestNoBadReplyMakesASweepHarmABackup(t *testing.T) {
 						return found
 					}
 					t.Log((&Archive{Bucket: spoil(a.Bucket, all[victim].ID)}).Sweep(t.Context(), last, kept[0].Began, last))
-					err := harm()
-					if name == "all of it is unlisted" && !linked && all[victim] == kept[0] { // Nothing names that backup.
-						testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
-						return
-					}
-					require.NoError(t, err)
+					require.NoError(t, harm())
 
 					require.NoError(t, a.Sweep(t.Context(), last, kept[0].Began, last))
 					require.NoError(t, harm())
@@ -123,11 +116,38 @@ func TestNoBadReplyMakesASweepHarmABackup(t *testing.T) {
 					require.Equal(t, []ID{kept[0].ID, last}, ids)
 					parts, err := a.Stored(t.Context(), 0)
 					require.NoError(t, err)
+					if !linked { // Until no kept manifest may hide another.
+						next := &Manifest{Begun: Begun{ID: IDAt(time.Now()), Began: time.Now()}, Previous: last, Shards: append(all[3].Shards, all[4].Shards...)}
+						require.NoError(t, a.Finish(t.Context(), next))
+						require.NoError(t, a.Sweep(t.Context(), next.ID, next.Began, next.ID))
+						parts, err = a.Stored(t.Context(), 0)
+						require.NoError(t, err)
+					}
 					require.Len(t, parts, 4, "the next sweep deletes all the rest")
 				})
 			})
 		}
 	}
+}
+
+func TestABackupFromASlowClockIsKeptForItsWholeTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const day = 24 * time.Hour
+		a, last := &Archive{Bucket: new(membucket.Bucket)}, ID("")
+		finish := func(began time.Time) []ID {
+			m := &Manifest{Begun: Begun{ID: IDAt(began), Began: began}, Previous: last, Shards: []Chain{{{Dir: NewDir(0, IDAt(began))}}}}
+			last = m.ID
+			require.NoError(t, errors.Join(a.Finish(t.Context(), m), a.Sweep(t.Context(), last, began.Add(-14*day), last)))
+			ids, err := a.IDs(t.Context())
+			require.NoError(t, err)
+			return ids
+		}
+		slow := finish(time.Now().Add(-30 * day))[0]
+		time.Sleep(13 * day)
+		require.Contains(t, finish(time.Now()), slow)
+		time.Sleep(2 * day)
+		require.NotContains(t, finish(time.Now()), slow)
+	})
 }
 
 func TestADamagedManifestKeepsOnlyItsOwnChain(t *testing.T) {

@@ -83,7 +83,7 @@ func (b *Bucket) List(ctx context.Context, prefix string) iter.Seq2[bucket.Objec
 		var found []bucket.Object
 		for key, data := range b.objects.Range {
 			if at, _ := b.created.Load(key); strings.HasPrefix(key.(string), prefix) && time.Since(at.(time.Time)).Abs() >= b.ListLag {
-				found = append(found, bucket.Object{Key: key.(string), Size: int64(len(data.([]byte)))})
+				found = append(found, bucket.Object{Key: key.(string), Size: int64(len(data.([]byte))), Uploaded: at.(time.Time)})
 			}
 		}
 		slices.SortFunc(found, func(a, b bucket.Object) int {

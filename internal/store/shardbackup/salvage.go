@@ -9,15 +9,12 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
@@ -57,7 +54,9 @@ func (s *Survey) losesBoth() bool {
 }
 
 // LosesExclusions reports whether an order about an account may be in no readable row.
-func (s *Survey) LosesExclusions() bool { return len(s.Holes) > 0 && s.lacks(kv.TagExclusion) }
+func (s *Survey) LosesExclusions() bool {
+	return len(s.Holes) > 0 && s.lacks(kv.TagExclusion) || s.lacks(kv.TagOrder)
+}
 
 // LosesLabels reports whether a salvage must do without the labels.
 func (s *Survey) LosesLabels() bool { return s.Headless || s.lacks(kv.TagLabels) }
@@ -148,41 +147,9 @@ func (w *salvager) writeRepos(ctx context.Context) {
 	}
 	forgotten, err := forgottenRepos(w.v, &w.Survey)
 	w.out.Fail(err)
-	words, err := lastLogged(ctx, w.v, forgotten)
-	w.out.Fail(err)
 	for _, did := range slices.Sorted(maps.Keys(forgotten)) {
-		w.beginAgain(did, forgotten[did], words[did])
+		w.beginAgain(did, forgotten[did])
 	}
-}
-
-// logged is the change log's last word on a repo.
-type logged struct {
-	rev atp.Rev
-	// inactive is set if its host or a relay had hidden it, and blocked if the operator had.
-	inactive, blocked bool
-}
-
-// lastLogged returns what can be read of that for some repos.
-func lastLogged(ctx context.Context, v store.View, repos map[string][]store.Exclusion) (map[string]logged, error) {
-	words := map[string]logged{}
-	if len(repos) == 0 {
-		return words, nil
-	}
-	_, err := scanAround(v, v.Shard.Key(kv.TagChange), func(position, row []byte) error {
-		if e, err := changelog.DecodeEntry(binary.BigEndian.Uint64(position), row); err == nil {
-			if _, wanted := repos[e.DID()]; wanted {
-				last := words[e.DID()]
-				if status, tells := e.Status(); tells {
-					last.blocked = status == actor.Blocked
-					last.inactive = e.Hides() && (last.inactive || !last.blocked)
-				}
-				last.rev = cmp.Or(e.Rev(), last.rev)
-				words[strings.Clone(e.DID())] = last
-			}
-		}
-		return ctx.Err()
-	})
-	return words, err
 }
 
 // keepRange takes no step past the last DID, since that would read the damage.
@@ -230,9 +197,8 @@ func (w *salvager) copyAll(ctx context.Context, prefix kv.Key, mayBeDamaged bool
 	return true
 }
 
-// beginAgain writes a repo as if the mirror had only had the operator's orders about it. It takes no export from before the logged
-// revision, and the status of one that was inactive is checked.
-func (w *salvager) beginAgain(did string, lists []store.Exclusion, last logged) {
+// beginAgain writes a repo as if the mirror had only had the operator's orders about it. It may have been inactive, so its status is checked.
+func (w *salvager) beginAgain(did string, lists []store.Exclusion) {
 	r := &actor.Repo{State: store.NewState(), DID: did}
 	w.header.LastRepo++
 	r.ID = w.header.LastRepo
@@ -243,8 +209,7 @@ func (w *salvager) beginAgain(did string, lists []store.Exclusion, last logged) 
 		r.Untrack()
 	default:
 		r.Track(actor.World{Now: max(w.header.Clock, actor.At(w.Now)), Chosen: w.header.Scope == store.ChosenRepos})
-		r.Rev, r.Check = last.rev, last.inactive
-		r.HostHidden = last.blocked && !slices.Contains(lists, store.Hidden) // Its first event decides that anew.
+		r.Check = true
 	}
 	r.Hide(slices.Contains(lists, store.Hidden))
 	w.putState(r)
@@ -260,7 +225,7 @@ func (w *salvager) putState(r *actor.Repo) {
 
 func (w *salvager) writeOtherRows() {
 	s := w.v.Shard
-	skipped := slices.Concat(w.Tags, unsavedTags, derivedTags, repoTags, layerTags, []byte{kv.TagHeader, kv.TagRun})
+	skipped := slices.Concat(w.Tags, unsavedTags, derivedTags, repoTags, layerTags, []byte{kv.TagHeader, kv.TagRun, kv.TagOrder})
 	if w.LosesApps() {
 		skipped = append(skipped, appTags...)
 	} else {
@@ -278,7 +243,9 @@ func (w *salvager) writeOtherRows() {
 			w.out.Each(s.Key(tag), s.Key(tag).End(), w.out.Put)
 		}
 	}
-	if !w.losesBoth() {
+	placed := s.Key(kv.TagOrder) // Each stands by itself.
+	_, err := scanAround(w.v, placed, func(rest, value []byte) error { w.out.Put(slices.Concat(placed, rest), value); return w.out.err })
+	if w.out.Fail(err); !w.losesBoth() {
 		w.writeRuns()
 	}
 	if w.HiddenHosts != nil {

@@ -1,0 +1,95 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/backup"
+	"github.com/larkfeed/atmirror/internal/backup/archive"
+	"github.com/larkfeed/atmirror/internal/bucket/membucket"
+	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+func (w *world) stateIn(dir, did string) actor.State {
+	db := w.openStore(dir)
+	state, err := store.View{Reader: db}.State(did)
+	require.NoError(w.t, errors.Join(err, db.Close()))
+	return state
+}
+
+// The salvage loses the state of the first repo, and with "n" its name too. Every kind of order comes between it and the backup.
+func TestAShardComesFromOneSourceAndItsOrdersFromAll(t *testing.T) {
+	for _, c := range []struct{ lostTags, first string }{{"", "commits"}, {"C", "commits"}, {"n", "commits"}, {"", "inactive"}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			objects, ctx := new(membucket.Bucket), t.Context()
+			folder := &archive.Archive{Bucket: objects, Address: "s3://backups/mirror"}
+			w := newWorld(t, sized(31, 12, 5), quiet, oneShard, func(c *Config) { c.Backups.Open = objects.Open })
+			w.converge()
+			did := func(i int) []string { return []string{w.repos()[i].DID()} }
+			if c.first == "inactive" {
+				w.cause("deactivate", 0)
+				w.settlesAs(0, actor.Deactivated)
+			}
+			require.NoError(t, w.node.Hide(ctx, did(1)))
+			var whole bytes.Buffer
+			require.NoError(t, w.node.Backups().Write(ctx, &whole, nil))
+			saved, err := w.node.Backups().Save(ctx, folder.Address, false)
+			require.NoError(t, err)
+			then := w.trueRevs()
+			w.commitTo(w.repos()[5])
+			if c.first == "commits" {
+				w.commitTo(w.repos()[0])
+				w.converge(w.repos()[0])
+			}
+			w.converge(w.repos()[5])
+			want := query.Exclusions{Erased: did(2), Untracked: did(3), Blocked: did(4), BlockedHosts: []string{"https://spam.example"}}
+			require.NoError(t, errors.Join(w.node.Unhide(ctx, did(1)), w.node.Exclude(ctx, want)))
+			salvage := w.salvageWithout(c.lostTags, "s"+did(0)[0])
+			_, taken, loss, err := backup.StoreSalvage(ctx, folder, bytes.NewReader(salvage))
+			require.NoError(t, err)
+			require.Empty(t, taken)
+			require.Contains(t, loss.Warnings()[0], "restore "+loss.Latest)
+
+			for i, from := range []Config{
+				{Restore: combination(t, false, salvage, whole.Bytes())}, {RestoreFrom: folder.Address}, {RestoreFrom: saved.Address},
+				{Restore: combination(t, true, whole.Bytes(), salvage)}, {RestoreFrom: loss.Latest},
+			} {
+				latest := i >= 3
+				from.Dir, from.CacheBytes, from.Logger, from.Backups = t.TempDir(), w.cfg.CacheBytes, w.cfg.Logger, w.cfg.Backups
+				require.NoError(t, Restore(ctx, from))
+				first, other := w.stateIn(from.Dir, did(0)[0]), w.stateIn(from.Dir, did(5)[0])
+				require.Equal(t, !latest, first.Loaded(), i)
+				require.Equal(t, !latest && c.first != "inactive", first.Served(), i)
+				require.Equal(t, !latest, other.Rev == then[did(5)[0]], i)
+				w.start(func(c *Config) { c.Dir = from.Dir })
+				require.Equal(t, want, w.excluded(), i)
+				if c.first == "commits" {
+					w.converge(w.repos()[0], w.repos()[1], w.repos()[5])
+				}
+				require.NoError(t, w.node.Close())
+			}
+		})
+	}
+}
+
+func TestTracksThatGoWithAYieldingSalvageLeaveAMark(t *testing.T) {
+	w := newWorld(t, sized(39, 12, 5), quiet, oneShard, func(c *Config) { c.Chosen, c.DIDs = true, nil })
+	early, late := w.repos()[0], w.repos()[1]
+	require.NoError(t, w.node.Track(t.Context(), []string{early.DID()}))
+	w.converge(early)
+	var whole bytes.Buffer
+	require.NoError(t, w.node.Backups().Write(t.Context(), &whole, nil))
+	require.NoError(t, w.node.Track(t.Context(), []string{late.DID()}))
+	w.converge(late)
+	restored := Config{Dir: t.TempDir(), CacheBytes: w.cfg.CacheBytes, Logger: w.cfg.Logger, Restore: combination(t, false, w.salvageWithout("ns", "s"+early.DID()), whole.Bytes())}
+	require.NoError(t, Restore(t.Context(), restored))
+	w.start(func(c *Config) { c.Dir = restored.Dir })
+	w.converge(early, late)
+	require.Contains(t, w.node.Gaps().Names(), "loss")
+}
