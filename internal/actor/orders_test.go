@@ -42,6 +42,24 @@ func TestCommitsApplyOneByOneDuringAResyncOfAHealthyRepo(t *testing.T) {
 	require.Empty(t, g.Problem)
 }
 
+func TestAResyncOutlastsItsHostsFailures(t *testing.T) {
+	for name, fail := range map[string]func(*rig){
+		"no answer":   func(g *rig) { g.FetchFailed(g.w, errDown, true) },
+		"a cut reply": func(g *rig) { g.ExportBroken(g.w, errDown) },
+	} {
+		g := loadedRig(t)
+		g.do(func() { g.Resync(g.w) })
+		g.do(func() { fail(g) })
+		require.True(t, g.NeedsFetch(), name)
+		g.deliver(g.frames(2)...)
+		g.told("commit 1", "commit 2")
+		g.run(time.Minute)
+		require.False(t, g.NeedsFetch(), name)
+		g.inStep()
+		require.Empty(t, g.Problem, name)
+	}
+}
+
 func TestAParkedRepoTellsOfItsHidingAndRemovalAtOnce(t *testing.T) {
 	g := loadedRig(t)
 	for _, order := range []func(){func() { g.Hide(true) }, g.Untrack} {

@@ -56,6 +56,7 @@ func (r *Repo) FetchFailed(w World, err error, transient bool) {
 	if transient {
 		limit = RetryCap
 	}
+	r.Forced = r.Forced && transient // An operator's order stands until the host has had its say.
 	r.rest(w, err, backoff(r.Strikes, limit))
 }
 
@@ -101,7 +102,7 @@ func (r *Repo) rest(w World, err error, wait time.Duration) {
 	if r.Seeded {
 		r.Unseed(w)
 	}
-	r.RestUntil, r.Forced = r.FetchAt, false
+	r.RestUntil = r.FetchAt
 	r.strike(w)
 	r.explain(err.Error())
 }
