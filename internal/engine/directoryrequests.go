@@ -25,6 +25,11 @@ func (n *Node) newResolver() *identity.Resolver {
 	return r
 }
 
+func (n *Node) hostOf(ctx context.Context, did string) string {
+	doc, _ := n.resolver.Resolve(ctx, did, false) // A failure names no host.
+	return doc.Host
+}
+
 // dialDirectory opens the export's stream.
 func (n *Node) dialDirectory(ctx context.Context, url string) (*websocket.Conn, error) {
 	dialer := machine.WebSocket{Dialer: websocket.Dialer{HandshakeTimeout: time.Minute}, Net: n.cfg.Net, UserAgent: n.hosts.UserAgent()}

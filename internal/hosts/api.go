@@ -55,8 +55,10 @@ type Config struct {
 	// gaps is RelayState.Gaps from before the page was asked for.
 	// With no rows, it returns once every shard is following the stream.
 	Relayed func(ctx context.Context, relay string, rows []Listed, covers bool, gaps uint64) error
-	// Raised, if set, reports whether the cluster has version.Sixth.
+	// Raised reports whether the cluster has version.Seventh. Without it, it has.
 	Raised func() bool
+	// HostOf looks up the host that a DID names. It returns "" if it cannot.
+	HostOf func(ctx context.Context, did string) string
 	// LocalRows visits what Shard.Save has stored in this node's replica of a shard, if it has one.
 	LocalRows func(shard int, fn func(key string, value []byte)) error
 	// AsDeputy, if set, runs for as long as this node lists the hosts of a shard that has no leader.
@@ -79,6 +81,8 @@ type Config struct {
 
 // lists reports whether any host is listed.
 func (c *Config) lists() bool { return c.Discover || c.Chosen }
+
+func (s *Service) hasSeventh() bool { return s.cfg.Raised == nil || s.cfg.Raised() }
 
 // Shard is a shard that this node leads.
 type Shard interface {

@@ -152,7 +152,8 @@ func (s *Service) discover(ctx context.Context, r *relay) {
 				banned = append(banned, state.Banned...) // Only a whole list lifts a ban.
 			}
 			slices.Sort(banned)
-			state.HostsOwed = err != nil && (state.HostsOwed || !state.HostsTried && s.cfg.Raised != nil && s.cfg.Raised())
+			state.HostsOwed = err != nil && (state.HostsOwed || !state.HostsTried)
+			state.IsHost = s.hasSeventh() && s.views[r.name].kind.isHostOr(state.IsHost)
 			state.Banned, state.HostsTried = slices.Compact(banned), true
 		})
 		if err == nil && pages > 0 {

@@ -44,7 +44,7 @@ func TestAListOfHostsThatHasOnlyFailedIsUnfinished(t *testing.T) {
 		}
 		_, _ = io.WriteString(w, `{"hosts":[],"repos":[]}`) // The client may have gone.
 	})
-	s := startCluster(t, 1, Config{AllowNet: loopback, Relays: []string{relay}, Discover: true, Raised: func() bool { return true }}).nodes[0]
+	s := startCluster(t, 1, Config{AllowNet: loopback, Relays: []string{relay}, Discover: true}).nodes[0]
 	require.Eventually(t, func() bool { return s.Relay(relay).HostsTried }, patience, 10*time.Millisecond)
 	listing, err := s.Listing(t.Context())
 	require.NoError(t, err)

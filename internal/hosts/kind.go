@@ -2,7 +2,10 @@ package hosts
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -10,58 +13,97 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
+// A host has no say over an account that has left it, while a relay's takedown holds wherever the account lives. Accounts cannot
+// show which a source is, since anybody can name a relay as their host for a moment. Only the operator and the source itself can.
+
 const (
 	describeServerPath = "/xrpc/com.atproto.server.describeServer"
-	// A source is asked what it is every kindLasts at most. One that fails is asked again within maxRelayRetry.
-	kindLasts = time.Hour
+	// kindHold is how long a node that has started holds back what depends on a source's kind.
+	kindHold = 5 * time.Second
+	// kindSamples of the accounts that a source lists are looked at.
+	kindSamples = 3
 )
 
-// KnownHost reports whether the operator says that a source of the stream is only a host. A host has no say
-// over an account that has left it, while a relay's takedown holds wherever the account lives. Its
-// accounts cannot show which it is, since anybody can name a relay as their host for a moment.
+// kind is what a source has shown itself to be.
+type kind struct {
+	isHost atomic.Pointer[bool] // nil until this node has had an answer
+	known  context.Context      // ends when there is nothing more to wait for
+	settle context.CancelFunc
+	hold   sync.Once
+}
+
+// KnownHost reports whether the operator says that a source of the stream is only a host.
 func (s *Service) KnownHost(source string) bool { return slices.Contains(s.cfg.AreHosts, source) }
 
-// CallsItselfHost reports whether a source has described itself as a host, and lists no others. No account can make a relay do that.
+// CallsItselfHost reports whether a source has shown that it is a host, to this node or else to its owner.
+// Just after the start it waits for that, for kindHold at most.
 func (s *Service) CallsItselfHost(source string) bool {
 	v := s.views[source]
-	return v != nil && v.isHost.Load()
+	if v == nil {
+		return false
+	}
+	v.kind.hold.Do(func() { time.AfterFunc(kindHold, v.kind.settle) })
+	<-v.kind.known.Done()
+	return v.kind.isHostOr(s.Relay(source).IsHost)
 }
 
-// NamedAsHost has a source asked what it is, since some DID names it or has done.
-func (s *Service) NamedAsHost(source string) {
-	if v := s.views[source]; v != nil {
-		v.named.Raise()
+func (k *kind) isHostOr(saved bool) bool {
+	if isHost := k.isHost.Load(); isHost != nil {
+		return *isHost
 	}
+	return saved
 }
 
-// watchKind asks once at the start, so that a former host's first takedown is not believed. It insists only if a DID names the source.
-func (s *Service) watchKind(ctx context.Context, source string, v *relayView) {
-	if isHost, err := s.askKind(ctx, source); err == nil {
-		v.isHost.Store(isHost)
-	}
-	for v.named.Wait(ctx) {
-		isHost, err := s.askKind(ctx, source)
-		for waits := syncx.Doubling(firstRelayRetry, maxRelayRetry); err != nil && syncx.Sleep(ctx, waits.NextBackOff()); {
-			isHost, err = s.askKind(ctx, source)
+// watchKind asks a source what it is, until it has answered.
+func (s *Service) watchKind(ctx context.Context, source string, k *kind) {
+	defer k.settle()
+	for waits := syncx.Doubling(firstRelayRetry, maxRelayRetry); ctx.Err() == nil; syncx.Sleep(ctx, waits.NextBackOff()) {
+		if isHost, err := s.askKind(ctx, source); err == nil {
+			k.isHost.Store(&isHost)
+			return
 		}
-		v.isHost.Store(isHost)
-		syncx.Sleep(ctx, kindLasts)
+		select {
+		case <-s.bansKnown: // The owner's word has come.
+			k.settle()
+		case <-ctx.Done():
+		}
 	}
 }
 
+var errKindUnknown = errors.New("the source does not show what it is")
+
+// askKind takes a source for a relay if it lists other hosts, and otherwise for a host if it does what only a host does.
 func (s *Service) askKind(ctx context.Context, source string) (isHost bool, err error) {
-	c := &call{url: source + describeServerPath, class: Repair}
-	data, err := s.queryBytes(ctx, c)
-	if lacksMethod(err) {
-		return false, nil
-	} else if err != nil || c.redirected || !gjson.GetBytes(data, "availableUserDomains").IsArray() {
-		return false, err
-	}
 	rows, _, err := s.listHosts(ctx, source, "", false)
 	if err != nil && !lacksMethod(err) {
 		return false, err
+	} else if slices.ContainsFunc(rows, func(row listedHost) bool { return endpointOf(row.name, source, s.cfg.AllowNet) != source }) {
+		return false, nil
 	}
-	return !slices.ContainsFunc(rows, func(row listedHost) bool { return endpointOf(row.name, source, s.cfg.AllowNet) != source }), nil
+	c := &call{url: source + describeServerPath, class: Repair}
+	data, err := s.queryBytes(ctx, c)
+	if err == nil && !c.redirected && gjson.GetBytes(data, "availableUserDomains").IsArray() || (err == nil || lacksMethod(err)) && s.servesItsOwn(ctx, source) {
+		return true, nil
+	}
+	return false, errKindUnknown
+}
+
+// servesItsOwn reports whether the first accounts that a source lists name it, and it gives their exports itself.
+// Accounts can arrange the first at a small relay, and a relay that keeps an archive does the second.
+func (s *Service) servesItsOwn(ctx context.Context, source string) bool {
+	page, err := s.listRepos(ctx, source, "", Hot)
+	active := slices.DeleteFunc(page.Repos, func(row Listed) bool { return !row.Active || row.Redirected })
+	if err != nil || len(active) == 0 || s.cfg.HostOf == nil {
+		return false
+	}
+	return !slices.ContainsFunc(active[:min(len(active), kindSamples)], func(row Listed) bool {
+		if s.cfg.HostOf(ctx, row.DID) != source {
+			return true
+		}
+		c := &call{class: Hot}
+		status, err := s.exportedHead(ctx, c, source, row.DID, 0)
+		return err != nil || !status.Active || c.redirected
+	})
 }
 
 // checkKind warns once if a source's list of hosts does not fit what the operator says it is.

@@ -38,6 +38,8 @@ type RelayState struct {
 
 	// HostsOwed, from version.Sixth, is set if that has failed, and has never been read to its end.
 	HostsOwed bool `cbor:"40,keyasint,omitempty"`
+	// IsHost, from version.Seventh, is set if it has shown that it is only a host.
+	IsHost bool `cbor:"41,keyasint,omitempty"`
 
 	Gaps uint64 `cbor:"3,keyasint,omitempty"` // counts the suspected losses of events
 	// Round is Gaps+1 as of the start of the latest reading, and Cursor is where that stands.

@@ -50,15 +50,15 @@ type relayView struct {
 	lacks     atomic.Bool  // the latest reply said that it has no such method
 	probes    *rate.Limiter
 	questions *semaphore.Weighted
-	named     syncx.Signal // see NamedAsHost
-	isHost    atomic.Bool  // by its own word
+	kind      kind
 
 	mu   sync.Mutex // orders the changes of state
 	sure bool       // its bans are the owner's, or from a whole list
 }
 
 func newRelayView(questions int64) *relayView {
-	v := &relayView{since: time.Now(), probes: rate.NewLimiter(rate.Every(relayProbe), 1), questions: semaphore.NewWeighted(questions), named: syncx.NewSignal()}
+	v := &relayView{since: time.Now(), probes: rate.NewLimiter(rate.Every(relayProbe), 1), questions: semaphore.NewWeighted(questions)}
+	v.kind.known, v.kind.settle = context.WithCancel(context.Background())
 	v.state.Store(&RelayState{})
 	return v
 }
@@ -75,7 +75,7 @@ func (s *Service) watchRelays(ctx context.Context) {
 			defer known()
 			s.watchRelay(ctx, name, v, known)
 		})
-		watching.Go(func() { s.watchKind(ctx, name, v) })
+		watching.Go(func() { s.watchKind(ctx, name, &v.kind) })
 	}
 	first.Wait()
 	close(s.bansKnown)

@@ -56,7 +56,6 @@ func (mute) Lead(context.Context, int, hosts.Shard) error { return nil }
 func (mute) Found(int, string, bool)                      {}
 func (mute) Notify(int, string, hosts.Class)              {}
 func (mute) CallsItselfHost(string) bool                  { return false }
-func (mute) NamedAsHost(string)                           {}
 func (mute) KnownHost(string) bool                        { return false }
 func (mute) Banned(string) bool                           { return false }
 

@@ -6,11 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
@@ -120,8 +118,13 @@ func lingeringStories() []story {
 	}}, {"it does so after a restart, while the new host is down", func(m *mirror) {
 		require.True(m.t, m.outlastsAFormerHostsTakedown(0))
 	}}, {"it does so then, and describes itself only afterwards", func(m *mirror) {
-		served := m.outlastsAFormerHostsTakedown(http.StatusBadGateway)
-		testenv.ExpectFailure(m.t, func(t assert.TestingT) { assert.True(t, served) })
+		require.True(m.t, m.outlastsAFormerHostsTakedown(http.StatusBadGateway))
+	}}, {"it never describes itself", func(m *mirror) {
+		m.hosts[0].fails["describeServer"] = http.StatusNotImplemented
+		m.leaveAPlainSource()
+		for range 600 {
+			m.isRightAfter(time.Second)
+		}
 	}}, {"it does so before the move has shown", func(m *mirror) {
 		m.follow(m.hosts...)
 		m.cfg.RelayIsHost = nil

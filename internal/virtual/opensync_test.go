@@ -20,14 +20,7 @@ func (m *mirror) expectWrong(p *person) {
 }
 
 func openSyncStories() []story {
-	return []story{{"a host that is given as a relay, and does not describe itself, takes down the copy of an account that has left it", func(m *mirror) {
-		m.hosts[0].fails["describeServer"] = http.StatusNotImplemented
-		m.leaveAPlainSource()
-		time.Sleep(10 * time.Minute)
-		m.expectWrong(m.people[0])
-		m.follow(m.hosts...)
-		m.start()
-	}}, {"the relay is late with the first commit of a host that seldom makes one", func(m *mirror) {
+	return []story{{"the relay is late with the first commit of a host that seldom makes one", func(m *mirror) {
 		m.loadSeldomHost()
 		m.commitSeldom(20 * time.Second)
 		m.expectWrong(m.people[0])

@@ -52,7 +52,6 @@ type Relays interface {
 	Relay(name string) hosts.RelayState
 	KnownHost(source string) bool
 	CallsItselfHost(source string) bool
-	NamedAsHost(source string)
 	BansKnown() <-chan struct{}
 	AwaitReading(ctx context.Context, relay string)
 	AskRelay(ctx context.Context, relay, did string, class actor.Class) (hosts.RepoStatus, error)

@@ -150,11 +150,7 @@ func (s *Shard) HasSay(source string, state *actor.State) bool {
 	if s.Hosts.KnownHost(source) {
 		return source == state.Host
 	}
-	left := state.HasLeft(source)
-	if left || source == state.Host {
-		s.Hosts.NamedAsHost(source)
-	}
-	return !left || !s.Hosts.CallsItselfHost(source)
+	return !state.HasLeft(source) || !s.Hosts.CallsItselfHost(source)
 }
 
 // AskRelay returns a source's word on an account, if it has a say.
