@@ -32,7 +32,7 @@ var errNoClaim = errors.New("too few nodes agree that this one keeps the shard's
 // deputies is how a node reaches the others about those shards.
 type deputies struct {
 	ask  claim.Ask
-	send func(ctx context.Context, node uint64, reqs map[int]permit.Request) map[int]permit.Reply
+	send func(node uint64) permit.Send
 	add  func(ctx context.Context, node uint64, found map[int][]finding)
 	// force reports whether the node lists the shard's hosts.
 	force func(ctx context.Context, node uint64, shard int) bool
@@ -45,9 +45,7 @@ func (s *Service) alone() deputies {
 			claims.Node = 1
 			return []claim.Answer{{Granted: s.claims.Hear(claims)}}
 		},
-		send: func(_ context.Context, _ uint64, reqs map[int]permit.Request) map[int]permit.Reply {
-			return s.exchangeAsDeputy(reqs)
-		},
+		send:  func(uint64) permit.Send { return permit.Timed(atDeputy(s, (*permit.Desk).ExchangeTimed)) },
 		add:   func(ctx context.Context, _ uint64, found map[int][]finding) { s.addAsDeputy(ctx, found) },
 		force: func(ctx context.Context, _ uint64, shard int) bool { return s.forceAsDeputy(ctx, shard) },
 	}
@@ -57,9 +55,8 @@ func (s *Service) registerDeputies(c *cluster.Cluster) deputies {
 	hear := rpc.RegisterNode(c.Calls(), "hosts.claim", func(_ context.Context, claims claim.Shards) (claim.Shards, error) {
 		return s.claims.Hear(claims), nil
 	})
-	exchange := rpc.RegisterNode(c.Calls(), "hosts.deputy", func(_ context.Context, reqs map[int]permit.Request) (map[int]permit.Reply, error) {
-		return s.exchangeAsDeputy(reqs), nil
-	})
+	exchange := rpc.RegisterNode(c.Calls(), "hosts.deputy", atDeputy(s, (*permit.Desk).Exchange))
+	timed := rpc.RegisterNode(c.Calls(), "hosts.deputy.timed", atDeputy(s, (*permit.Desk).ExchangeTimed))
 	add := rpc.RegisterNode(c.Calls(), "hosts.deputy.add", func(ctx context.Context, found map[int][]finding) (struct{}, error) {
 		s.addAsDeputy(ctx, found)
 		return struct{}{}, nil
@@ -69,10 +66,11 @@ func (s *Service) registerDeputies(c *cluster.Cluster) deputies {
 	})
 	return deputies{
 		force: func(ctx context.Context, node uint64, shard int) bool {
-			return force.CallEach(ctx, []rpc.NodeID{rpc.NodeID(node)}, func(rpc.NodeID) int { return shard })[0].Resp
+			lists, _ := toNode(force, node)(ctx, shard) // One that cannot be reached lists none.
+			return lists
 		},
 		add: func(ctx context.Context, node uint64, found map[int][]finding) {
-			add.CallEach(ctx, []rpc.NodeID{rpc.NodeID(node)}, func(rpc.NodeID) map[int][]finding { return found })
+			_, _ = toNode(add, node)(ctx, found) // They are sent again until an owner has them.
 		},
 		ask: func(ctx context.Context, claims claim.Shards) (answers []claim.Answer) {
 			claims.Node = uint64(c.Node())
@@ -83,8 +81,8 @@ func (s *Service) registerDeputies(c *cluster.Cluster) deputies {
 			}
 			return answers
 		},
-		send: func(ctx context.Context, node uint64, reqs map[int]permit.Request) map[int]permit.Reply {
-			return exchange.CallEach(ctx, []rpc.NodeID{rpc.NodeID(node)}, func(rpc.NodeID) map[int]permit.Request { return reqs })[0].Resp
+		send: func(node uint64) permit.Send {
+			return s.timedOnceRaised(toNode(exchange, node), permit.Timed(toNode(timed, node)))
 		},
 	}
 }
@@ -105,10 +103,11 @@ func (s *Service) viaDeputies(toLeaders permit.Send) permit.Send {
 		}
 		all := map[int]permit.Reply{}
 		for _, replies := range syncx.Together(slices.Collect(maps.Keys(byDeputy)), func(deputy uint64) map[int]permit.Reply {
+			send := toLeaders
 			if deputy != 0 {
-				return s.deputies.send(ctx, deputy, byDeputy[deputy])
+				send = s.deputies.send(deputy)
 			}
-			replies, _ := toLeaders(ctx, byDeputy[0]) // The broker asks again for what is missing.
+			replies, _ := send(ctx, byDeputy[deputy]) // The broker asks again for what is missing.
 			return replies
 		}) {
 			maps.Copy(all, replies)
@@ -117,14 +116,24 @@ func (s *Service) viaDeputies(toLeaders permit.Send) permit.Send {
 	}
 }
 
-func (s *Service) exchangeAsDeputy(reqs map[int]permit.Request) map[int]permit.Reply {
-	replies := map[int]permit.Reply{}
-	for shard, req := range reqs {
-		if desk, ok := s.deputyDesks.Load(shard); ok {
-			replies[shard] = desk.(*permit.Desk).Exchange(req)
-		}
+func toNode[Req, Resp any](m *rpc.NodeMethod[Req, Resp], node uint64) func(context.Context, Req) (Resp, error) {
+	return func(ctx context.Context, req Req) (Resp, error) {
+		result := m.CallEach(ctx, []rpc.NodeID{rpc.NodeID(node)}, func(rpc.NodeID) Req { return req })[0]
+		return result.Resp, result.Err
 	}
-	return replies
+}
+
+// atDeputy makes a handler that takes each shard's request to the desk that this node keeps as its deputy.
+func atDeputy[Req, Resp any](s *Service, exchange func(*permit.Desk, Req) Resp) func(context.Context, map[int]Req) (map[int]Resp, error) {
+	return func(_ context.Context, reqs map[int]Req) (map[int]Resp, error) {
+		replies := map[int]Resp{}
+		for shard, req := range reqs {
+			if desk, ok := s.deputyDesks.Load(shard); ok {
+				replies[shard] = exchange(desk.(*permit.Desk), req)
+			}
+		}
+		return replies, nil
+	}
 }
 
 // keepLease lets the desk of a shard's leader grant permits, until ctx ends.

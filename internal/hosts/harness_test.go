@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/hosts/permit"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -66,7 +67,7 @@ func startNodes(t *testing.T, nodes int, config func(node int) Config) *testClus
 		s := newService(cfg, c, c)
 		s.add, s.force, s.report = route(c, (*owner).add), route(c, (*owner).force), route(c, (*owner).report)
 		s.relay = route(c, (*owner).relayState)
-		s.start(route(c, (*owner).exchange).CallEach)
+		s.start(permit.Timed(route(c, (*owner).exchangeTimed).CallEach))
 		c.nodes = append(c.nodes, s)
 		t.Cleanup(s.Close)
 	}

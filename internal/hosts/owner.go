@@ -274,6 +274,10 @@ func (o *owner) exchange(_ context.Context, req permit.Request) (permit.Reply, e
 	return o.desk.Exchange(req), nil
 }
 
+func (o *owner) exchangeTimed(_ context.Context, req permit.TimedRequest) (permit.TimedReply, error) {
+	return o.desk.ExchangeTimed(req), nil
+}
+
 func (s *Service) hostsPerShard() int { return 2 * s.maxHosts / s.cluster.Shards() }
 
 // add makes hosts known, durably. Anybody can name any number of hosts, and nothing tells a true one from the rest

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/hosts/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/slots"
 )
 
 // GetOwnerless asks a server that the operator named while no owner can give a permit for it.
@@ -18,11 +19,22 @@ func (s *Service) GetOwnerless(ctx context.Context, target string) (_ *http.Resp
 		return nil, usual, err
 	}
 	req.Header.Set("User-Agent", s.UserAgent())
-	resp, err := s.client.Do(req, true, maxExportBytes)
-	if err == nil && resp.StatusCode == http.StatusTooManyRequests {
+	slot, err := s.slots.named.Take(ctx, req.Host, 0)
+	if err != nil {
+		return nil, usual, err
+	}
+	slot.Sent()
+	terms := budget.Terms{}.AtLeast(0)
+	resp, err := s.client.Do(req.WithContext(slot.Begin(ctx, terms.First, terms.Stall, false)), true, maxExportBytes)
+	if err != nil {
+		slot.Release()
+		return nil, usual, err
+	}
+	resp.Body = slot.Replied(resp.Body, 0, func(slots.Timing, error) {})
+	if resp.StatusCode == http.StatusTooManyRequests {
 		return resp, max(refused, PauseAskedBy(resp)), nil
 	}
-	return resp, max(usual, PauseAskedBy(resp)), err
+	return resp, max(usual, PauseAskedBy(resp)), nil
 }
 
 // PauseAskedBy returns the Retry-After of a failure. resp may be nil.

@@ -119,6 +119,10 @@ func TestQuestionsOfFirstLoadsDoNotFloodARelay(t *testing.T) {
 	})
 	s := startCluster(t, 1, Config{AllowNet: loopback, Relays: []string{relay}}).nodes[0]
 	allowed := s.slots.questions(1)
+	for range allowed { // A relay that has answered nothing gets fewer still.
+		_, err := s.AskRelay(t.Context(), s.Relays()[0], "did:web:earlier.test", Backfill)
+		require.NoError(t, err)
+	}
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	letGo := sync.OnceFunc(func() { close(release) })

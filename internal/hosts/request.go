@@ -31,7 +31,7 @@ const (
 	maxPatientRefusals = 12
 	refusalPause       = 250 * time.Millisecond // times the refusals before the latest
 	maxRefusalWait     = 30 * time.Second       // A longer one would keep a place from the host's other repos.
-	maxRefused         = 1 << 16                // subjects whose Retry-After a node remembers
+	maxRefused         = 1 << 16                // subjects whose Retry-After, or whose timeout, a node remembers
 
 	// Caps on replies, after decompression.
 	maxExportBytes = 64 << 30
@@ -166,13 +166,17 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, asked subject, 
 	host := asked.host
 	// The host counts from the request's arrival, so the time to connect is left out.
 	var connected atomic.Int64
+	var slot *slots.Slot
 	req, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) {
 			if !info.Reused || !s.servers.Contains(host) { // Naming it hashes a certificate.
 				s.servers.Add(host, serverOf(info.Conn))
 			}
 		},
-		WroteRequest: func(httptrace.WroteRequestInfo) { connected.Store(int64(time.Since(clockOrigin))) },
+		WroteRequest: func(httptrace.WroteRequestInfo) {
+			connected.Store(int64(time.Since(clockOrigin)))
+			slot.Sent()
+		},
 	}), http.MethodGet, u.String(), nil)
 	if err != nil {
 		return nil, err
@@ -193,38 +197,61 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, asked subject, 
 		return nil, err
 	}
 	c.permit.Subject = asked.hash
-	c.sent = time.Now()
-	resp, err = s.client.Do(req.WithContext(c.slot.Begin(req.Context())), trusted, c.maxBytes)
-	if err != nil {
-		c.slot.Release()
-	} else {
-		resp.Body = c.slot.Replied(resp.Body)
+	terms := c.permit.Terms.AtLeast(0)
+	if waited, ok := s.outwaited.Peek(asked); ok && c.permit.Health != budget.Hanging {
+		terms = terms.AtLeast(budget.Longer(waited)) // The host answers others, so this one may only be large.
 	}
-	c.slot = nil
+	slot, c.slot, c.sent = c.slot, nil, time.Now()
+	resp, err = s.client.Do(req.WithContext(slot.Begin(req.Context(), terms.First, terms.Stall, terms.Alive)), trusted, c.maxBytes)
 	if host == s.cfg.Seed && ctx.Err() == nil {
 		s.noteSeed(resp)
 	}
 	now := time.Now()
-	took := min(now.Sub(c.sent), now.Sub(clockOrigin)-time.Duration(connected.Load()))
-	switch {
+	waited := now.Sub(c.sent)
+	took := min(waited, now.Sub(clockOrigin)-time.Duration(connected.Load()))
+	if err == nil {
+		outcome, headers := outcomeOf(resp.StatusCode), headersOf(resp, now)
+		finish := c.report(outcome, headers, took)
+		resp.Body = slot.Replied(resp.Body, took, func(t slots.Timing, err error) { finish(s.finishOf(ctx, asked, outcome, t, err)) })
+		if c.standIn = headers.StandIn; trusted && s.cfg.OnTrustedReply != nil {
+			s.cfg.OnTrustedReply(host, resp.Header)
+		}
+		return resp, nil
+	}
+	err = slot.Err(err)
+	switch slot.Release(); {
 	case errors.Is(err, ErrRefused), errors.Is(err, guard.ErrNoSocket):
 		c.returnPermits()
 	case errors.Is(err, guard.ErrReusedConnection):
-		c.report(budget.Abandoned, budget.Headers{}, took)
+		c.report(budget.Abandoned, budget.Headers{}, took)(budget.Finish{})
 		return s.send(ctx, c, u, asked, trusted) // With another permit.
-	case err != nil && ctx.Err() != nil && took < slowReply:
-		c.report(budget.Abandoned, budget.Headers{}, took)
-	case err != nil:
-		c.report(budget.Failed, budget.Headers{}, now.Sub(c.sent))
+	case ctx.Err() != nil && took < slowReply:
+		c.report(budget.Abandoned, budget.Headers{}, took)(budget.Finish{})
+	case connected.Load() == 0:
+		c.report(budget.Failed, budget.Headers{}, waited)(budget.Finish{})
 	default:
-		headers := headersOf(resp, now)
-		c.standIn = headers.StandIn
-		c.report(outcomeOf(resp.StatusCode), headers, took)
-		if trusted && s.cfg.OnTrustedReply != nil {
-			s.cfg.OnTrustedReply(host, resp.Header)
+		c.report(budget.Failed, budget.Headers{}, waited)(s.finishOf(ctx, asked, budget.Failed, slots.Timing{Took: took, Silence: took}, err))
+	}
+	return nil, err
+}
+
+// finishOf says what the end of a request shows of its host's speed.
+func (s *Service) finishOf(ctx context.Context, asked subject, headers budget.Outcome, t slots.Timing, err error) budget.Finish {
+	f := budget.Finish{Took: t.Took, Silence: t.Silence}
+	switch {
+	case errors.Is(err, slots.ErrSilent):
+		f.Outcome = budget.Failed
+		s.outwaited.Add(asked, t.Silence)
+	case errors.Is(err, slots.ErrCut), err != nil && ctx.Err() != nil, headers == budget.Refused:
+	case headers.IsFailure():
+		f.Outcome = budget.Unavailable
+	case err == nil:
+		f.Outcome = budget.Succeeded
+		if t.Silence < slowReply {
+			s.outwaited.Remove(asked)
 		}
 	}
-	return resp, err
+	return f
 }
 
 // A caller that gives up after this long counts as the host's failure.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/hosts/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/permit"
 )
 
 // Anybody can point many names at one server. So a name whose count shows requests that its own budget did not allow
@@ -62,24 +63,32 @@ func (s *Service) renewPermits(ctx context.Context, c *call, host string, route 
 	}
 }
 
-// report says what became of c's permits. A server's budget hears of no failure, which may be one name's alone.
-func (c *call) report(outcome budget.Outcome, headers budget.Headers, took time.Duration) {
-	if outcome != budget.Unused {
-		c.outcome = outcome
+// report says how c's request was answered. A server's budget hears of no failure, which may be one name's alone.
+// finish must be called once the request has ended.
+func (c *call) report(outcome budget.Outcome, headers budget.Headers, took time.Duration) (finish func(budget.Finish)) {
+	own, shared := c.permit, c.shared
+	c.permit, c.shared, c.outcome = nil, nil, outcome
+	own.Report(outcome, headers, took)
+	if shared == nil {
+		return own.Finish
 	}
-	if c.permit != nil {
-		c.permit.Report(outcome, headers, took)
+	if shared.Subject = own.Subject; outcome.IsFailure() {
+		outcome = budget.Abandoned
 	}
-	if c.shared != nil {
-		if c.permit != nil {
-			c.shared.Subject = c.permit.Subject
+	shared.Report(outcome, headers, took)
+	return func(f budget.Finish) {
+		if own.Finish(f); f.Outcome.IsFailure() {
+			f = budget.Finish{}
 		}
-		if outcome.IsFailure() {
-			outcome = budget.Abandoned
+		shared.Finish(f)
+	}
+}
+
+func (c *call) returnPermits() {
+	for _, p := range [...]*permit.Permit{c.permit, c.shared} {
+		if p != nil {
+			p.Return()
 		}
-		c.shared.Report(outcome, headers, took)
 	}
 	c.permit, c.shared = nil, nil
 }
-
-func (c *call) returnPermits() { c.report(budget.Unused, budget.Headers{}, 0) }

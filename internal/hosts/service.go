@@ -60,10 +60,11 @@ type Service struct {
 	found       finds
 	seedFailed  atomic.Pointer[time.Time] // when its run of failures began
 	maxHosts    int
-	refused     *lru.Cache[subject, time.Time] // until when each must not be asked for
-	servers     *lru.Cache[string, string]     // by host, where its last request went
-	standIns    *lru.Cache[string, standIn]    // by host that lacks getRepoStatus
-	plainHosts  sync.Map                       // the names of those found not to be relays
+	refused     *lru.Cache[subject, time.Time]     // until when each must not be asked for
+	outwaited   *lru.Cache[subject, time.Duration] // how long each was last waited for in vain
+	servers     *lru.Cache[string, string]         // by host, where its last request went
+	standIns    *lru.Cache[string, standIn]        // by host that lacks getRepoStatus
+	plainHosts  sync.Map                           // the names of those found not to be relays
 	suspicions  suspicions
 	views       map[string]*relayView // by relay
 	bansKnown   chan struct{}
@@ -103,7 +104,9 @@ func New(cfg Config, c *cluster.Cluster, mirror Mirror) *Service {
 	s.relay = rpc.Register(c.Calls(), "hosts.relay", rpc.Leader, atOwner(s, confirmed((*owner).relayState)))
 	s.describe = rpc.Register(c.Calls(), "hosts.describe", rpc.Leader, atOwner(s, (*owner).describe))
 	s.deputies = s.registerDeputies(c)
-	s.start(rpc.Register(c.Calls(), "hosts.permits", rpc.Leader, atOwner(s, (*owner).exchange)).CallEach)
+	s.start(s.timedOnceRaised(
+		rpc.Register(c.Calls(), "hosts.permits", rpc.Leader, atOwner(s, (*owner).exchange)).CallEach,
+		permit.Timed(rpc.Register(c.Calls(), "hosts.permits.timed", rpc.Leader, atOwner(s, (*owner).exchangeTimed)).CallEach)))
 	return s
 }
 
@@ -115,6 +118,7 @@ func newService(cfg Config, c placement, mirror Mirror) *Service {
 	}
 	s.client.Net, s.maxHosts = cfg.Net, MaxHosts
 	s.refused, _ = lru.New[subject, time.Time](maxRefused) // It fails only for a size of 0.
+	s.outwaited, _ = lru.New[subject, time.Duration](maxRefused)
 	s.servers, _ = lru.New[string, string](maxServers)
 	s.standIns, _ = lru.New[string, standIn](maxRemembered)
 	s.views, s.bansKnown = map[string]*relayView{}, make(chan struct{})
@@ -146,6 +150,15 @@ func (s *Service) trust(rawURL string) (name string, ok bool) {
 	}
 	s.trusted[name] = true
 	return name, true
+}
+
+func (s *Service) timedOnceRaised(untimed, timed permit.Send) permit.Send {
+	return func(ctx context.Context, reqs map[int]permit.Request) (map[int]permit.Reply, error) {
+		if s.hasSeventh() {
+			return timed(ctx, reqs)
+		}
+		return untimed(ctx, reqs)
+	}
 }
 
 func (s *Service) start(send permit.Send) {

@@ -88,13 +88,13 @@ func (s *Service) OpenStream(ctx context.Context, ws machine.WebSocket, target s
 	u.RawQuery = ""
 	c.permit.Subject = subjectOf(u)
 	ws.Net, ws.UserAgent = s.client.Network(u.Scheme == "https"), s.UserAgent()
-	sent := time.Now()
-	conn, resp, err := ws.Open(c.slot.Begin(ctx), target)
+	sent, terms := time.Now(), c.permit.Terms.AtLeast(0)
+	conn, resp, err := ws.Open(c.slot.Begin(ctx, terms.First, terms.Stall, false), target)
 	// A proxy that cannot pass a WebSocket on says nothing of how other requests will fare.
 	if resp == nil || resp.StatusCode >= http.StatusInternalServerError {
-		c.report(budget.Abandoned, budget.Headers{}, time.Since(sent))
+		c.report(budget.Abandoned, budget.Headers{}, time.Since(sent))(budget.Finish{})
 	} else {
-		c.report(outcomeOf(resp.StatusCode), headersOf(resp, time.Now()), time.Since(sent))
+		c.report(outcomeOf(resp.StatusCode), headersOf(resp, time.Now()), time.Since(sent))(budget.Finish{})
 	}
 	return conn, resp, err
 }

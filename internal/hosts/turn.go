@@ -14,6 +14,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
 )
 
+// untimedWindow is how many downloads a node has at one host before version.Seventh.
+const untimedWindow = 32
+
 // shardJobs runs a shard's jobs for the dispatcher.
 type shardJobs struct {
 	Shard
@@ -49,7 +52,10 @@ func (src shardJobs) Run(ctx context.Context, j *dispatch.Job) {
 	// Work may wait for the directory first. A permit that lapsed unreported
 	// would be charged as spent.
 	defer time.AfterFunc(p.Life(), t.giveBack).Stop()
-	if j.Share(p.Nodes); j.Admit(p.Backlog) {
+	if p.Terms.Open == 0 {
+		j.Limit(untimedWindow)
+	}
+	if j.Admit(p.Backlog) {
 		src.Work(ctx, j.Host, j.DID, t)
 	}
 }

@@ -18,11 +18,11 @@ const headBytes = 256 << 10
 
 // resolve reads a DID's log or else its document, and whatever the repo, as it was, needs to put that in order.
 func (l *Leader) resolve(ctx context.Context, r *actor.Repo, urgent bool) (actor.Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeoutOf(r))
 	defer cancel()
 	l.env.Stats.Lookups.Add(1)
 	a := actor.Answer{Began: l.clock.now()}
-	if a.Log, a.LogFailed = l.readLog(ctx, r.DID, urgent); len(a.Log) > 0 {
+	if a.Log, a.LogFailed = l.readLog(ctx, r, urgent); len(a.Log) > 0 {
 		a.Identity = a.Log[len(a.Log)-1].Identity
 	} else if doc, err := l.env.Resolver.Resolve(ctx, r.DID, urgent); err == nil || errors.Is(err, identity.ErrNotFound) {
 		a.Identity = l.identityOf(doc)
@@ -64,12 +64,12 @@ func (l *Leader) searchExport(ctx context.Context, did string, op actor.Operatio
 }
 
 // readLog leaves time for the document, should the log hang.
-func (l *Leader) readLog(ctx context.Context, did string, urgent bool) (log []actor.Operation, failed bool) {
-	ctx, cancel := context.WithTimeout(ctx, 2*lookupTimeout/3)
+func (l *Leader) readLog(ctx context.Context, r *actor.Repo, urgent bool) (log []actor.Operation, failed bool) {
+	ctx, cancel := context.WithTimeout(ctx, 2*timeoutOf(r)/3)
 	defer cancel()
-	ops, err := l.env.Resolver.Operations(ctx, did, urgent)
+	ops, err := l.env.Resolver.Operations(ctx, r.DID, urgent)
 	if err != nil {
-		l.logger.Debug("a DID's log could not be read", "did", did, "err", err)
+		l.logger.Debug("a DID's log could not be read", "did", r.DID, "err", err)
 		return nil, true
 	}
 	for _, op := range ops {

@@ -18,7 +18,15 @@ const routineLookups, urgentLookups = 16, 128
 // network, and five minutes of routine ones. The rest wait on disk until their turn.
 const maxUrgentQueued, maxRoutineQueued = 1 << 20, 300 * lookupRate
 
-const lookupTimeout = 30 * time.Second
+// A lookup keeps one of few workers, so at first it gets little time. After a failure it gets what a slow server may need.
+const lookupTimeout, slowLookupTimeout = 30 * time.Second, 10 * time.Minute
+
+func timeoutOf(r *actor.Repo) time.Duration {
+	if r.LookupFailures > 0 || r.CheckFailures > 0 || r.Strikes > 0 {
+		return slowLookupTimeout
+	}
+	return lookupTimeout
+}
 
 // lookups are a shard's queues, one for each urgency. A newcomer's is urgent, but its repo was never loaded, and anybody can make those up.
 type lookups struct{ routine, newcomer, urgent lookupQueue }

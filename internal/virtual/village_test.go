@@ -54,31 +54,32 @@ type operation struct {
 // server is a host, a relay or the directory.
 type server struct {
 	url                  string
-	fails                map[string]int     // by method, or for all under ""
-	evades               int                // a host's reply about an account that it lacks, in place of RepoNotFound
-	unlisted             bool               // a host lists none of its accounts
-	allActive            bool               // a host lists every account as active
-	slowStatus           time.Duration      // before getRepoStatus is answered
-	cuts                 bool               // a host's exports break off
-	terse                bool               // a host answers with no bytes if it has nothing after since
-	refuses              *person            // a host calls this account active, and gives no export of it
-	awaits               *person            // a host has yet to be given this account
-	unaware              *person            // a relay has not heard this account's status from its host
-	buries               *person            // the directory calls this DID dead, with no operation to show for it
-	misplaces            *person            // the directory gives this DID the second host, likewise
-	exportLag, lookupLag time.Duration      // before the directory shows an operation there
-	redirect             *server            // a host sends every request there
-	hasPage              bool               // a relay answers getRepo with a web page
-	bans                 bool               // a relay bans the first host
-	omitsOwn             bool               // a relay does not list those that it has taken down
-	hangsUp              bool               // a stream ends after its first frames
-	apologizes           bool               // a stream has only an unreadable message, and ends
-	overstates           bool               // a host's getRepoStatus gives a later revision than was signed, and no head
-	listsAll             bool               // a relay lists those that are not active too
-	clockAhead           time.Duration      // by its Date headers
-	undated              bool               // it gives the date only when it is asked for nothing else
-	slowList             time.Duration      // before a listing is answered
-	says                 map[*person]string // a relay's own takedowns, or the status of a copy that was left at a host
+	fails                map[string]int           // by method, or for all under ""
+	evades               int                      // a host's reply about an account that it lacks, in place of RepoNotFound
+	unlisted             bool                     // a host lists none of its accounts
+	allActive            bool                     // a host lists every account as active
+	slowStatus           time.Duration            // before getRepoStatus is answered
+	cuts                 bool                     // a host's exports break off
+	terse                bool                     // a host answers with no bytes if it has nothing after since
+	refuses              *person                  // a host calls this account active, and gives no export of it
+	awaits               *person                  // a host has yet to be given this account
+	unaware              *person                  // a relay has not heard this account's status from its host
+	buries               *person                  // the directory calls this DID dead, with no operation to show for it
+	misplaces            *person                  // the directory gives this DID the second host, likewise
+	exportLag, lookupLag time.Duration            // before the directory shows an operation there
+	redirect             *server                  // a host sends every request there
+	hasPage              bool                     // a relay answers getRepo with a web page
+	bans                 bool                     // a relay bans the first host
+	omitsOwn             bool                     // a relay does not list those that it has taken down
+	hangsUp              bool                     // a stream ends after its first frames
+	apologizes           bool                     // a stream has only an unreadable message, and ends
+	overstates           bool                     // a host's getRepoStatus gives a later revision than was signed, and no head
+	listsAll             bool                     // a relay lists those that are not active too
+	clockAhead           time.Duration            // by its Date headers
+	undated              bool                     // it gives the date only when it is asked for nothing else
+	slowList             time.Duration            // before a listing is answered
+	slow                 map[string]time.Duration // before a method is answered, or all under ""
+	says                 map[*person]string       // a relay's own takedowns, or the status of a copy that was left at a host
 	frames               [][]byte
 	forgotten            int           // so many frames cannot be replayed
 	sent                 chan struct{} // closed at the next frame
@@ -134,7 +135,7 @@ func (v *village) serve(answer func(s *server, method string, r *http.Request) (
 			}
 			if code = cmp.Or(s.fails[method], s.fails[""]); code == 0 && method != "subscribeRepos" {
 				code, body = answer(s, method, r)
-				delay = pick(method == "listRepos", s.slowList, pick(method == "getRepoStatus", s.slowStatus, 0))
+				delay = pick(method == "listRepos", s.slowList, pick(method == "getRepoStatus", s.slowStatus, cmp.Or(s.slow[method], s.slow[""])))
 			}
 		})
 		if s.redirect != nil {

@@ -11,9 +11,9 @@ type Health uint8
 
 // The healths, best first.
 const (
-	Answering Health = iota // the host has replied within answeringTime
+	Answering Health = iota // the host has replied within answeringTime, and twice what it may take
 	Unproven                // it has not been asked lately, or fails at once
-	Hanging                 // its latest request got no reply in HangTime or more
+	Hanging                 // it has answered nothing while a request waited for HangTime or more
 )
 
 const (
@@ -44,7 +44,7 @@ const (
 // Health reports on the host.
 func (h *Host) Health(now Time) Health {
 	switch {
-	case h.replied > 0 && now-h.replied < answeringTime:
+	case h.replied > 0 && now-h.replied < answeringTime+2*h.slowest():
 		return Answering
 	case h.hangs:
 		return Hanging
@@ -78,7 +78,7 @@ func (h *health) noteHealth(now Time, r Report) {
 	if r.Outcome > Failed {
 		h.replied, h.hangs = now, false
 	} else if r.Outcome == Failed {
-		h.hangs = r.Took >= HangTime
+		h.hangs = r.Took >= HangTime && h.replied <= max(0, now-r.Age-r.Took)
 	}
 }
 

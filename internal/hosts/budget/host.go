@@ -138,6 +138,7 @@ type route struct {
 	strays      strays
 	unanswered  int
 	timing      timing
+	speed       speed
 	served      Time // when the latest request to be served was granted
 	outage      outage
 

@@ -18,6 +18,9 @@ type Saved struct {
 
 	Down  bool `cbor:"5,keyasint,omitempty"`
 	Hangs bool `cbor:"6,keyasint,omitempty"`
+
+	// Slowest, from version.Seventh, is about how long each route has lately kept silent.
+	Slowest [NumRoutes]time.Duration `cbor:"7,keyasint,omitzero"`
 }
 
 // SavedBucket is one bucket of Saved.
@@ -38,6 +41,9 @@ type SavedBucket struct {
 // Save returns the state to replicate.
 func (h *Host) Save(now Time) Saved {
 	s := Saved{Apart: h.apart != none, FrontLimit: h.front.limit, FrontWindow: h.front.window, Down: h.Down(), Hangs: h.Health(now) == Hanging}
+	for r := range h.routes {
+		s.Slowest[r] = h.routes[r].speed.savedSlowest()
+	}
 	for r := range h.buckets {
 		b, out := &h.buckets[r], &s.Buckets[r]
 		*out = SavedBucket{Limit: b.ledger.limit, Hidden: b.ledger.hidden, Window: b.ledger.window, Ceiling: b.pace.ceiling, Round: b.pace.round, ByAddress: b.byAddress}
@@ -77,6 +83,9 @@ func (h *Host) Restore(start Time, s Saved) {
 	h.sharing = sharing{lastTake: start, calm: math.MinInt32} // The count holds the earlier owner's requests.
 	h.fixed.take(start, General)                              // The earlier owner may just have granted one.
 	h.front = front{limit: s.FrontLimit, window: s.FrontWindow, even: even{next: start}, since: start}
+	for r, slowest := range s.Slowest {
+		h.routes[r].speed.slowest = max(h.routes[r].speed.slowest, slowest)
+	}
 	for r, saved := range s.Buckets {
 		b := &h.buckets[r]
 		b.heard = false

@@ -4,12 +4,12 @@
 // a queue for each host and class that has rows: a place in each shard's rows,
 // and the next few DIDs. Every step takes constant time.
 //
-// Three bounds apply. A queue has a window of jobs at its host, which opens as
-// downloads succeed. The node has slots, and starts nothing while they are
+// Three bounds apply. A job needs a permit, of which its host has only so many
+// open. The node has slots, and starts nothing while they are
 // taken, so jobs that block after their download hold back the rest. A job that
 // has waited a moment for its permit or its host gives up its slot, so a slow
-// host costs only its own window. Last, windows shrink as the node fills with
-// such jobs.
+// host holds up only itself. Last, each queue's window shrinks as the node fills
+// with such jobs.
 //
 // A downloaded repo's commits wait until it is stored, so first loads get only
 // as many slots as the node can work off in about a second. They start with few.
@@ -52,12 +52,8 @@ const (
 	crowdedJobs = 2048
 	maxJobs     = 8192
 
-	// A window opens to usualWindow as downloads succeed, or to the node's share of clusterWindow. It opens
-	// further only while most take under twice the fastest: the host is then far away, not overworked.
-	clusterWindow = 96
-	firstWindow   = 4
-	usualWindow   = 64
-	maxWindow     = 1024
+	// A queue has at most maxWindow jobs at its host, and asks for at most maxAsking permits at once.
+	maxWindow, maxAsking = 1024, 64
 
 	retryRead = time.Second
 )
@@ -122,10 +118,8 @@ type queue struct {
 	level   uint8
 
 	jobs              int
-	out, window       int           // jobs asking or at the host, and their bound
-	usual             int           // the window that needs no quick answers
-	asking, maxAsking int           // those that wait for a permit; the bound rises while permits come promptly
-	fastest           time.Duration // of its downloads
+	out, window       int // jobs asking or at the host, and their bound
+	asking, maxAsking int // those that wait for a permit; the bound rises while permits come promptly
 }
 
 // rowCursor is a place in one shard's rows. It only moves forward, since the rows
@@ -193,7 +187,7 @@ func (d *Dispatcher) notifyLocked(s *shard, key queueKey) {
 	}
 	q := d.queues[key]
 	if q == nil {
-		q = &queue{queueKey: key, lanes: lanesOf(key.class), level: longLevel - 1, window: firstWindow, usual: usualWindow, maxAsking: 1}
+		q = &queue{queueKey: key, lanes: lanesOf(key.class), level: longLevel - 1, window: maxWindow, maxAsking: 1}
 		d.queues[key] = q
 	}
 	l := &q.lanes[max(0, slices.Index(repairRows, rows))]
@@ -276,7 +270,7 @@ func (d *Dispatcher) fillLocked(p *pool) {
 		case l.cursors[0].shard.live():
 			q.reading = l
 			p.held++
-			from, n := l.cursors[0], 2*min(q.window, usualWindow)
+			from, n := l.cursors[0], 2*min(max(q.jobs, q.maxAsking)+3, maxAsking)
 			from.shard.busy.Go(func() { d.read(p, q, l, from, n) })
 		default:
 			l.cursors = l.cursors[1:]

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -129,10 +128,8 @@ func (j *Job) PutOff(wait time.Duration) {
 	})
 }
 
-// Share says how many nodes are fetching from the job's host.
-func (j *Job) Share(nodes int) {
-	j.change(func(q *queue) { q.usual = min(max(clusterWindow/max(nodes, 1), firstWindow), usualWindow) })
-}
+// Limit keeps the job's queue to so many jobs, at a host whose owner keeps no window.
+func (j *Job) Limit(jobs int) { j.change(func(q *queue) { q.window = jobs }) }
 
 // Admit says that the job has its permit, and how long its host's first load
 // still needs. If the node has filled up meanwhile it returns false, and Run
@@ -142,7 +139,7 @@ func (j *Job) Admit(backlog time.Duration) (admitted bool) {
 		p := j.pool
 		q.level = levelOf(backlog)
 		if j.holds > 0 {
-			q.maxAsking = min(q.maxAsking+1, usualWindow)
+			q.maxAsking = min(q.maxAsking+1, maxAsking)
 		} else if p.held >= 2*int(p.size) || p.jobs >= maxJobs {
 			return
 		}
@@ -208,7 +205,6 @@ func (j *Job) Returned(ok bool, bytes int64) {
 		j.countLocked(true)
 		j.holdLocked(true)
 		j.d.weights[j.Class] += (float64(j.holds) - j.d.weights[j.Class]) / 8
-		q.resize(ok, j.since.Sub(j.asked))
 		q.out--
 	})
 }
@@ -222,21 +218,6 @@ func (j *Job) releaseLocked() {
 		j.resizeLocked()
 	}
 	j.holdLocked(false)
-}
-
-// resize moves the window after a download that took so long.
-func (q *queue) resize(ok bool, took time.Duration) {
-	if !ok {
-		q.window = max(firstWindow, q.window/2)
-		return
-	}
-	q.fastest = min(cmp.Or(q.fastest, took), took)
-	switch {
-	case q.window >= q.usual && took > 2*q.fastest:
-		q.window = max(q.window-1, q.usual)
-	case 2*q.out >= q.window:
-		q.window = min(q.window+1, maxWindow)
-	}
 }
 
 // resizeLocked halves the pool over a round of slow jobs, and adds half over a round of prompt ones that need the room.

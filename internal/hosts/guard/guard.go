@@ -27,7 +27,6 @@ var ErrRefused = errors.New("host refused by the address guard")
 
 const (
 	dialTimeout   = 10 * time.Second
-	headerTimeout = 30 * time.Second
 	idleTimeout   = 30 * time.Second
 	maxHeaderSize = 64 << 10
 )
@@ -113,9 +112,8 @@ func (c *Client) newTransport(check func(netip.AddrPort) error) *http.Transport 
 		},
 		Proxy:                  refuseRepeat,
 		ForceAttemptHTTP2:      true,
-		HTTP2:                  &http.HTTP2Config{SendPingTimeout: headerTimeout},
+		HTTP2:                  &http.HTTP2Config{SendPingTimeout: idleTimeout},
 		TLSHandshakeTimeout:    dialTimeout,
-		ResponseHeaderTimeout:  headerTimeout,
 		MaxResponseHeaderBytes: maxHeaderSize,
 		IdleConnTimeout:        idleTimeout,
 		MaxIdleConns:           4096,
@@ -140,7 +138,7 @@ func (c *Client) Precheck(u *url.URL) error {
 }
 
 // Do sends req, past the guard if trusted. Reading the body fails beyond
-// maxBytes after decompression, or when the host stalls or trickles.
+// maxBytes after decompression. Only its context bounds the wait for the reply.
 // A trace in its context must be its alone, and have neither WroteHeaders nor TLSHandshakeDone.
 func (c *Client) Do(req *http.Request, trusted bool, maxBytes int64) (*http.Response, error) {
 	transport := c.plain
@@ -150,11 +148,13 @@ func (c *Client) Do(req *http.Request, trusted bool, maxBytes int64) (*http.Resp
 		transport = c.secure
 	}
 	ctx, abandon := newAttempt(req)
-	resp, err := watch(ctx, transport, req, maxBytes)
+	resp, err := transport.RoundTrip(req.WithContext(ctx))
 	if err != nil {
 		abandon()
+		return nil, err
 	}
-	return resp, err
+	resp.Body = &cappedBody{resp.Body, maxBytes}
+	return resp, nil
 }
 
 // Close drops the idle connections.

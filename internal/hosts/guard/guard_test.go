@@ -10,8 +10,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -85,44 +83,4 @@ func TestTheSizeCapCountsDecompressedBytes(t *testing.T) {
 	body, err = fetch(c, server.URL, false, 1<<20-1)
 	require.ErrorIs(t, err, ErrTooLarge)
 	assert.Len(t, body, 1<<20-1)
-}
-
-// drip is a host that sends a chunk of so many bytes after each gap, 100 times.
-type drip struct {
-	gap   time.Duration
-	bytes int
-}
-
-func (d drip) RoundTrip(req *http.Request) (*http.Response, error) {
-	r, w := io.Pipe()
-	go func() {
-		for range 100 {
-			select {
-			case <-time.After(d.gap):
-				_, _ = w.Write(make([]byte, d.bytes))
-			case <-req.Context().Done():
-				w.CloseWithError(req.Context().Err())
-				return
-			}
-		}
-		w.Close()
-	}()
-	return &http.Response{Body: r}, nil
-}
-
-func TestStallsAndTricklesEndButASlowReaderIsNoFault(t *testing.T) {
-	for d, want := range map[drip]error{{time.Hour, 1 << 20}: ErrTooSlow, {time.Second, 100}: ErrTooSlow, {10 * time.Second, 64 << 10}: nil} {
-		synctest.Test(t, func(t *testing.T) {
-			resp, err := watch(t.Context(), d, httptest.NewRequest(http.MethodGet, "/", nil), 1<<30)
-			require.NoError(t, err)
-			defer resp.Body.Close()
-			time.Sleep(10 * time.Minute)
-			start := time.Now()
-			_, err = io.Copy(io.Discard, resp.Body)
-			assert.Equal(t, want, err, d)
-			if want != nil {
-				assert.Less(t, time.Since(start), maxStall+2*time.Second)
-			}
-		})
-	}
 }

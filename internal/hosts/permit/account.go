@@ -2,8 +2,6 @@ package permit
 
 import (
 	"cmp"
-	"maps"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -14,14 +12,8 @@ import (
 const (
 	// Stands in for the allowance of a host with no known limit, in requests a second.
 	unlimitedRate = 1000
-	// The cluster's usual number of downloads at a host brings about so many exports a second.
-	ampleRate = 2000
-	// A host gets at most this many times that number, whatever it allows and however many the nodes.
-	mostAmple = 16
 	// A change in the count of fetches alone is saved no more often than this.
 	fetchesInterval = 10 * time.Second
-	// A node counts as fetching from a host for this long, which is as long as a request can wait for its answer.
-	fetcherTime = 30 * time.Second
 	// A host that is not listed, such as a did:web server, is forgotten after this.
 	forgetTime = 15 * time.Minute
 )
@@ -39,7 +31,6 @@ type account struct {
 
 	repos, fetches int64
 	loadingUntil   budget.Time
-	fetchers       map[uint64]budget.Time // when each node was last given a permit for an export
 
 	saved   Saved
 	savedAt budget.Time
@@ -112,19 +103,6 @@ func (t *turns) pick(now budget.Time, waiting [priority.NumClasses]bool, rate fl
 func (a *account) noteLoad(now budget.Time) {
 	worth := time.Duration(4 * float64(time.Second) / min(cmp.Or(a.budget.Rate(budget.Repo), 20), unlimitedRate))
 	a.loadingUntil = min(max(a.loadingUntil, now)+worth, now+max(worth, 2*time.Second))
-}
-
-// fetching notes a grant, and counts the nodes that share the host's exports.
-// One that allows over ampleRate has room for more downloads, so a node counts for less there.
-func (a *account) fetching(now budget.Time, m *demand) int {
-	if a.fetchers == nil {
-		a.fetchers = map[uint64]budget.Time{}
-	}
-	if m.route == budget.Repo {
-		a.fetchers[m.peer.node] = now
-	}
-	maps.DeleteFunc(a.fetchers, func(_ uint64, at budget.Time) bool { return now-at > fetcherTime })
-	return int(math.Ceil(float64(len(a.fetchers)) / min(max(a.budget.Rate(budget.Repo)/ampleRate, 1), mostAmple)))
 }
 
 func (a *account) unfetched() int64 { return max(0, a.repos-a.fetches) }

@@ -72,9 +72,9 @@ type line struct {
 	waiters [priority.NumClasses]list.List // of waiter
 	reports []budget.Report
 	replied []time.Time // for each report
+	load    Load
 
-	out     int // permits that are not reported yet
-	overdue int // those of them that the desk may not be counting
+	overdue int // permits that are not reported yet, and that the desk may not be counting
 }
 
 // A waiter is sent one answer.
@@ -93,12 +93,12 @@ func NewBroker(shardOf func(host string) int, send Send) *Broker {
 // Node identifies this node to brokers and desks.
 func (b *Broker) Node() uint64 { return b.node }
 
-// Permit allows one request. Exactly one call of Report must follow.
+// Permit allows one request. One call of Report must follow, and then one of Finish.
 type Permit struct {
 	// Backlog is the least time that the host's first load still needs.
 	Backlog time.Duration
-	// Nodes is how many are fetching from the host.
-	Nodes  int
+	// Terms are zero before version.Seventh.
+	Terms  budget.Terms
 	Health budget.Health
 	// CountIsShared says that others spend the host's allowance too.
 	CountIsShared bool
@@ -107,6 +107,7 @@ type Permit struct {
 
 	broker  *Broker
 	key     lineKey
+	lane    int
 	ticket  budget.Ticket
 	session uint64
 	place   *list.Element // in its conversation's young; nil once it is overdue
@@ -128,7 +129,7 @@ func (p *Permit) Report(outcome budget.Outcome, headers budget.Headers, took tim
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	l := b.touchLocked(p.key)
-	if l.out--; p.place == nil {
+	if p.place == nil {
 		l.overdue--
 	} else {
 		l.link.young.Remove(p.place)
@@ -136,8 +137,25 @@ func (p *Permit) Report(outcome budget.Outcome, headers budget.Headers, took tim
 	l.report(budget.Report{Ticket: p.ticket, Route: p.key.route, Outcome: outcome, Took: took, Subject: p.Subject, Headers: headers})
 }
 
+// Finish says that the request has ended, and so makes room for another.
+func (p *Permit) Finish(f budget.Finish) {
+	b := p.broker
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	load := &b.touchLocked(p.key).load
+	if load.Open[p.lane]--; f.Outcome != budget.Unused {
+		f.Open = p.Terms.Open
+		load.Finishes = append(load.Finishes, f)
+	}
+}
+
 // Return gives the permit back unused.
-func (p *Permit) Return() { p.Report(budget.Unused, budget.Headers{}, 0) }
+func (p *Permit) Return() {
+	p.Report(budget.Unused, budget.Headers{}, 0)
+	p.Finish(budget.Finish{})
+}
+
+func (l *line) isIdle() bool { return l.load.Open == [numLanes]int{} }
 
 func (l *line) report(r budget.Report) {
 	l.reports, l.replied = append(l.reports, r), append(l.replied, time.Now())
@@ -274,15 +292,15 @@ func (k *conversation) news(now time.Time) []Want {
 	}
 	wants := make([]Want, 0, len(k.dirty))
 	for key, l := range k.dirty {
-		w := Want{Host: key.host, Route: key.route, Unanswered: l.overdue, Reports: l.reports}
+		w := Want{Host: key.host, Route: key.route, Unanswered: l.overdue, Reports: l.reports, Load: l.load}
 		for i, at := range l.replied {
 			w.Reports[i].Age = max(0, now.Sub(at))
 		}
 		for c := range w.Waiting {
 			w.Waiting[c] = l.waiters[c].Len()
 		}
-		l.reports, l.replied = nil, nil
-		if w.Waiting == [priority.NumClasses]int{} && l.out == 0 {
+		l.reports, l.replied, l.load.Finishes = nil, nil, nil
+		if w.Waiting == [priority.NumClasses]int{} && l.isIdle() {
 			delete(k.lines, key)
 		}
 		wants = append(wants, w)
@@ -339,15 +357,16 @@ func (b *Broker) deliverLocked(g Grant, session uint64, asked, expires time.Time
 	if g.N >= briskGrant {
 		b.briskUntil = time.Now().Add(briskTime)
 	}
-	for range g.N {
+	for i := range g.N {
 		first := l.waiters[g.Class].Front()
 		if first == nil || !time.Now().Before(expires) {
 			b.touchLocked(key).report(budget.Report{Ticket: g.Ticket, Route: g.Route, Outcome: budget.Unused})
 			continue
 		}
-		p := &Permit{Backlog: g.Backlog, Nodes: g.Nodes, Health: g.Health, CountIsShared: g.CountIsShared, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
+		p := &Permit{Backlog: g.Backlog, Terms: g.Terms, lane: laneOf(g.Class), Health: g.Health, CountIsShared: g.CountIsShared, broker: b, key: key, ticket: g.Ticket, session: session, asked: asked, expires: expires}
+		p.Terms.Open = max(0, g.Terms.Open-(g.N-1-i))
 		p.place = l.link.young.PushBack(p)
-		l.out++
+		l.load.Open[p.lane]++
 		l.answer(g.Class, first, answer{permit: p})
 	}
 }
@@ -355,7 +374,7 @@ func (b *Broker) deliverLocked(g Grant, session uint64, asked, expires time.Time
 // turnAway answers all the waiters of a line, which the desk has struck off.
 func (k *conversation) turnAway(key lineKey, err error) {
 	l := k.lines[key]
-	if l.out == 0 && k.dirty[key] == nil {
+	if l.isIdle() && k.dirty[key] == nil {
 		delete(k.lines, key)
 	}
 	for class := range priority.Class(priority.NumClasses) {

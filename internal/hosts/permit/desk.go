@@ -55,6 +55,7 @@ type peer struct {
 	session, seq uint64
 	restated     uint64 // the request that last followed a lost one, and so said everything again
 	seen         budget.Time
+	timed        bool   // it says what it has open
 	held         []held // granted since its last request
 }
 
@@ -70,16 +71,20 @@ type demand struct {
 	waiting [priority.NumClasses]int
 	// unanswered counts requests that may still reach the host, long after their permits.
 	unanswered int
-	seq        uint64 // of the request that stated it
-	granted    bool   // its peer holds a grant for it
+	open       [numLanes]int // permits that were granted, and whose requests have not ended
+	seq        uint64        // of the request that stated it
+	granted    bool          // its peer holds a grant for it
 }
 
-// overdue is unanswered, unless the word that they had ended may have been lost.
-func (m *demand) overdue() int {
-	if m.seq < m.peer.restated {
-		return 0
+// isLost reports whether the word that its requests had ended may have been lost.
+func (m *demand) isLost() bool { return m.seq < m.peer.restated }
+
+func (m *demand) isBusy() bool { return !m.isLost() && (m.unanswered > 0 || m.open != [numLanes]int{}) }
+
+func (m *demand) count(class priority.Class, permits int) {
+	if m.peer.timed {
+		m.open[laneOf(class)] += permits
 	}
-	return m.unanswered
 }
 
 func (m *demand) waits() bool { return m.waiting != [priority.NumClasses]int{} }
@@ -138,7 +143,9 @@ func (d *Desk) KeepLease(ctx context.Context, confirm func(context.Context) erro
 }
 
 // Exchange takes in a node's news and hands it the permits that are its due.
-func (d *Desk) Exchange(req Request) Reply {
+func (d *Desk) Exchange(req Request) Reply { return d.exchange(req, false) }
+
+func (d *Desk) exchange(req Request, timed bool) Reply {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.now()
@@ -154,7 +161,7 @@ func (d *Desk) Exchange(req Request) Reply {
 	if req.Seq != p.seq+1 {
 		p.restated = req.Seq
 	}
-	p.seq, p.seen = req.Seq, now
+	p.seq, p.seen, p.timed = req.Seq, now, timed
 	for _, w := range req.Wants {
 		d.hearLocked(now, p, w)
 	}
@@ -162,6 +169,7 @@ func (d *Desk) Exchange(req Request) Reply {
 		// The node counted its waiters without knowing of these.
 		if h.demand.seq == req.Seq {
 			h.demand.waiting[h.Class] = max(0, h.demand.waiting[h.Class]-h.N)
+			h.demand.count(h.Class, h.N)
 		}
 	}
 
@@ -202,6 +210,10 @@ func (d *Desk) hearLocked(now budget.Time, p *peer, w Want) {
 		}
 		d.unsaved[a] = struct{}{}
 	}
+	for _, f := range w.Load.Finishes {
+		a.budget.Finished(now, w.Route, f)
+		d.unsaved[a] = struct{}{}
+	}
 	d.countLocked(a, a.budget.Down())
 	i := slices.IndexFunc(a.demands, func(m *demand) bool { return m.peer == p && m.route == w.Route })
 	if i < 0 {
@@ -209,7 +221,7 @@ func (d *Desk) hearLocked(now budget.Time, p *peer, w Want) {
 		a.demands = append(a.demands, &demand{peer: p, route: w.Route})
 	}
 	m := a.demands[i]
-	m.waiting, m.unanswered, m.seq = w.Waiting, w.Unanswered, p.seq
+	m.waiting, m.unanswered, m.open, m.seq = w.Waiting, w.Unanswered, w.Load.Open, p.seq
 	if m.waits() {
 		a.countUnanswered(now)
 		a.turnAway(now, m) // That needs no lease.
@@ -221,7 +233,7 @@ func (d *Desk) hearLocked(now budget.Time, p *peer, w Want) {
 
 func (a *account) dropStale(now budget.Time) {
 	a.demands = slices.DeleteFunc(a.demands, func(m *demand) bool {
-		return now-m.peer.seen > sessionTime || !m.waits() && m.overdue() == 0 && !m.granted
+		return now-m.peer.seen > sessionTime || !m.waits() && !m.isBusy() && !m.granted
 	})
 }
 
@@ -233,7 +245,7 @@ func (a *account) allot(now budget.Time) bool {
 		for a.grantOne(now, queue) {
 		}
 	}
-	if a.budget.Busy() {
+	if a.budget.Busy() || slices.ContainsFunc(a.demands, (*demand).isBusy) {
 		a.due = min(a.due, now+sessionTime/2) // A permit can lapse, or its node die, with no news.
 	}
 	for _, m := range a.demands {
@@ -260,18 +272,30 @@ func (a *account) countUnanswered(now budget.Time) {
 	a.dropStale(now)
 	var unanswered [budget.NumRoutes]int
 	for _, m := range a.demands {
-		unanswered[m.route] += m.overdue()
+		if !m.isLost() {
+			unanswered[m.route] += m.unanswered
+		}
 	}
 	a.budget.SetUnanswered(unanswered)
 }
 
-// waitingClasses says which classes the demands that pass a test wait for.
-func (a *account) waitingClasses(test func(*demand) bool) (waiting [priority.NumClasses]bool) {
+// open counts the requests that all nodes have open, by route and lane.
+func (a *account) open() (open [budget.NumRoutes][numLanes]int) {
 	for _, m := range a.demands {
-		if test(m) {
-			for c, n := range m.waiting {
-				waiting[c] = waiting[c] || n > 0
+		for lane, n := range m.open {
+			if !m.isLost() {
+				open[m.route][lane] += n
 			}
+		}
+	}
+	return open
+}
+
+// waitingClasses says which classes pass a test for some demand that waits for them.
+func (a *account) waitingClasses(test func(*demand, priority.Class) bool) (waiting [priority.NumClasses]bool) {
+	for _, m := range a.demands {
+		for c, n := range m.waiting {
+			waiting[c] = waiting[c] || n > 0 && test(m, priority.Class(c))
 		}
 	}
 	return waiting
@@ -280,14 +304,16 @@ func (a *account) waitingClasses(test func(*demand) bool) (waiting [priority.Num
 // grantOne gives one permit to the most urgent class that waits in a queue,
 // and within the class to each node and route in turn.
 func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
-	b := a.budget
-	asks := func(m *demand) bool { return now-m.peer.seen <= silentTime && b.Barred(m.route, m.peer.node) <= now }
+	b, open := a.budget, a.open()
+	asks := func(m *demand, c priority.Class) bool {
+		return now-m.peer.seen <= silentTime && b.Barred(m.route, m.peer.node) <= now && open[m.route][laneOf(c)] < b.Window(now, m.route)
+	}
 	var ready [budget.NumRoutes]bool
 	for route := range budget.Route(budget.NumRoutes) {
 		if b.Queue(route) != queue {
 			continue
 		}
-		if waiting := a.waitingClasses(func(m *demand) bool { return m.route == route && asks(m) }); waiting != [priority.NumClasses]bool{} {
+		if waiting := a.waitingClasses(func(m *demand, c priority.Class) bool { return m.route == route && asks(m, c) }); waiting != [priority.NumClasses]bool{} {
 			at := b.Ready(now, route, waiting[priority.Repair])
 			if ready[route] = at <= now; at > now {
 				a.due = min(a.due, at)
@@ -297,17 +323,18 @@ func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
 	if ready == [budget.NumRoutes]bool{} {
 		return false
 	}
-	live := func(m *demand) bool { return ready[m.route] && asks(m) }
+	live := func(m *demand, c priority.Class) bool { return ready[m.route] && asks(m, c) }
 	class, ok := a.turns[queue].pick(now, a.waitingClasses(live), b.Rate(queue))
 	if !ok {
 		a.due = now
 		return false
 	}
-	i := slices.IndexFunc(a.demands, func(m *demand) bool { return m.waiting[class] > 0 && live(m) })
+	i := slices.IndexFunc(a.demands, func(m *demand) bool { return m.waiting[class] > 0 && live(m, class) })
 	m := a.demands[i]
 	a.demands = append(slices.Delete(a.demands, i, i+1), m)
 	m.waiting[class]--
 	m.granted = true
+	m.count(class, 1)
 	if class == priority.Backfill && m.route == budget.Repo {
 		a.noteLoad(now)
 	}
@@ -316,7 +343,9 @@ func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
 	if n := len(p.held); n > 0 && p.held[n-1].demand == m && p.held[n-1].Ticket == ticket && p.held[n-1].Class == class {
 		p.held[n-1].N++
 	} else {
-		p.held = append(p.held, held{Grant{Host: a.host, Route: m.route, Class: class, Ticket: ticket, N: 1, Backlog: a.backlog(), Nodes: a.fetching(now, m), Health: b.Health(now), CountIsShared: b.CountIsShared()}, m})
+		p.held = append(p.held, held{Grant{Host: a.host, Route: m.route, Class: class, Ticket: ticket, N: 1, Backlog: a.backlog(), Health: b.Health(now), CountIsShared: b.CountIsShared()}, m})
 	}
+	awaited := class == priority.Repair || class == priority.Question
+	p.held[len(p.held)-1].Terms = b.Terms(now, m.route, 1+open[m.route][0]+open[m.route][1], awaited)
 	return true
 }

@@ -48,9 +48,9 @@ func withRig(t *testing.T, limit int, fn func(*testing.T, *rig)) {
 		r := &rig{ctx: ctx, limit: limit, rng: rand.New(rand.NewPCG(1, 2)), saved: map[string]*Saved{}, used: map[string]int{}}
 		r.elect(0, 1, 2)
 		for node := range r.brokers {
-			r.brokers[node] = NewBroker(func(string) int { return 0 }, func(_ context.Context, reqs map[int]Request) (map[int]Reply, error) {
+			r.brokers[node] = NewBroker(func(string) int { return 0 }, Timed(func(_ context.Context, reqs map[int]TimedRequest) (map[int]TimedReply, error) {
 				return r.send(node, reqs[0])
-			})
+			}))
 			r.wg.Go(func() { r.brokers[node].Run(ctx) })
 		}
 		defer r.wg.Wait()
@@ -89,7 +89,7 @@ func (r *rig) elect(nodes ...int) {
 	})
 }
 
-func (r *rig) send(node int, req Request) (map[int]Reply, error) {
+func (r *rig) send(node int, req TimedRequest) (map[int]TimedReply, error) {
 	time.Sleep(time.Millisecond)
 	r.mu.Lock()
 	r.calls++
@@ -102,12 +102,12 @@ func (r *rig) send(node int, req Request) (map[int]Reply, error) {
 	case 0:
 		return nil, errors.New("request lost")
 	case 1:
-		d.Exchange(req)
+		d.ExchangeTimed(req)
 		return nil, errors.New("reply lost")
 	case 2:
-		d.Exchange(req)
+		d.ExchangeTimed(req)
 	}
-	return map[int]Reply{0: d.Exchange(req)}, nil
+	return map[int]TimedReply{0: d.ExchangeTimed(req)}, nil
 }
 
 // demand keeps one request of a class waiting at a node.
@@ -129,6 +129,7 @@ func (r *rig) demand(node int, host string, class priority.Class) {
 				outcome, headers := r.serve(node, host, class)
 				time.Sleep(20 * time.Millisecond)
 				p.Report(outcome, headers, stall+20*time.Millisecond)
+				p.Finish(budget.Finish{Outcome: outcome, Took: stall + 20*time.Millisecond})
 			})
 		}
 	})
@@ -320,19 +321,5 @@ func TestOnlyThePatientWaitForAHostThatIsDown(t *testing.T) {
 		r.mu.Unlock()
 		total, _ := r.measure(time.Minute)
 		assert.Greater(t, total, 100)
-	})
-}
-
-func TestAPermitSaysHowManyNodesFetchFromItsHost(t *testing.T) {
-	withRig(t, 100, func(t *testing.T, r *rig) {
-		nodes := func(node int) int {
-			p, err := r.brokers[node].Acquire(r.ctx, "h", budget.Repo, priority.Backfill, true)
-			require.NoError(t, err)
-			p.Return()
-			return p.Nodes
-		}
-		require.Equal(t, []int{1, 2, 3, 3}, []int{nodes(0), nodes(1), nodes(2), nodes(0)})
-		time.Sleep(fetcherTime + time.Second)
-		require.Equal(t, 1, nodes(1))
 	})
 }

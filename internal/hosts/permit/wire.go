@@ -36,6 +36,11 @@ const (
 	overdueAfter = 2 * time.Second
 )
 
+// Urgent requests fill a host's window in one lane, and the rest in the other.
+const numLanes = 2
+
+func laneOf(class priority.Class) int { return min(int(class), numLanes-1) }
+
 // Request goes from a broker to one desk.
 type Request struct {
 	_ struct{} `cbor:",toarray"`
@@ -54,6 +59,7 @@ type Want struct {
 	// Unanswered is how many of the node's requests are overdue.
 	Unanswered int
 	Reports    []budget.Report
+	Load       Load `cbor:"-"`
 }
 
 // Reply answers a Request.
@@ -77,9 +83,10 @@ type Grant struct {
 	Ticket        budget.Ticket
 	N             int
 	Backlog       time.Duration // the least time that the host's first load still needs
-	Nodes         int           // that have lately been given permits for its exports
+	Nodes         int           // always zero
 	Health        budget.Health
 	Down          time.Duration // with no permits: for how long to stay away
 	Partly        bool          // with Down: the host answers on other routes
 	CountIsShared bool          // see [budget.Host.CountIsShared]
+	Terms         budget.Terms  `cbor:"-"` // of the last permit
 }

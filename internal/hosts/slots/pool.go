@@ -37,7 +37,11 @@ type Pool struct {
 type host struct {
 	slots   int
 	replied atomic.Pointer[time.Time]
+	served  atomic.Pointer[served]
 }
+
+// served is a host's latest reply that was long in coming.
+type served struct{ began, at time.Time }
 
 // New returns a pool. A waiter of each rank may cut off a request whose host has been silent for so long.
 func New(size int, patience [Ranks]time.Duration) *Pool {
@@ -50,6 +54,15 @@ type Slot struct {
 	name    string
 	granted chan struct{}
 	silent  atomic.Pointer[time.Time] // since when; nil while the request does not wait for its host
+	sent    atomic.Pointer[time.Time]
+	opened  atomic.Bool // its reply has begun
+
+	// Set by Begin.
+	ctx          context.Context
+	began        time.Time
+	first, stall time.Duration
+	alive        bool
+	timer        *time.Timer
 
 	// Guarded by pool.mu.
 	host   *host
@@ -106,7 +119,7 @@ func (p *Pool) fillLocked() {
 	}
 }
 
-// cutSilent ends one silent request for each waiter, as far as there are any.
+// cutSilent ends one silent request for each waiter, as far as there are any. Hosts that are alive may keep half of the slots.
 func (p *Pool) cutSilent() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -124,8 +137,12 @@ func (p *Pool) cutSilent() {
 			p.check = time.AfterFunc(checkInterval, p.cutSilent)
 		}
 		needed += p.waiting[rank].Len()
-		for e := p.held.Front(); e != nil && needed > 0; e = e.Next() {
-			if s := e.Value.(*Slot); !s.cut && s.silenceLocked(now) >= patience {
+		for e, spared := p.held.Front(), 0; e != nil && needed > 0; e = e.Next() {
+			switch s := e.Value.(*Slot); {
+			case s.cut || s.silenceLocked(now) < patience:
+			case s.alive && spared < p.size/2:
+				spared++
+			default:
 				s.cut = true
 				s.cancel(ErrCut)
 				needed--
@@ -145,15 +162,6 @@ func (s *Slot) silenceLocked(now time.Time) time.Duration {
 	return now.Sub(*since)
 }
 
-// Begin says that the request is leaving. It must use the context that is returned.
-func (s *Slot) Begin(ctx context.Context) context.Context {
-	s.pool.mu.Lock()
-	defer s.pool.mu.Unlock()
-	ctx, s.cancel = context.WithCancelCause(ctx)
-	s.silent.Store(new(time.Now()))
-	return ctx
-}
-
 // Release gives the slot back. It may be repeated.
 func (s *Slot) Release() {
 	p := s.pool
@@ -168,6 +176,7 @@ func (s *Slot) Release() {
 	}
 	if s.place = nil; s.cancel != nil {
 		s.cancel(nil)
+		s.timer.Stop()
 	}
 	p.fillLocked()
 }
