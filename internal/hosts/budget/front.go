@@ -85,8 +85,8 @@ func (h *Host) blameFront(now Time, b *bucket, s *shutdown) bool {
 	if o == nil || s.served < max(1, min(b.ledger.limit, o.ledger.limit)/10) {
 		return false
 	}
-	// A new front needs the other route to have been refused too, or idle for long.
-	likely := h.front.limit > 0 || o.refusedAt > s.since-time.Second || o.served < s.since && now-s.since > longPause
+	// A new front needs the other route to have been refused too, or a long time in which it was not shown to be open.
+	likely := h.front.limit > 0 || o.refusedAt > s.since-time.Second || now-s.since > longPause
 	if s.alone || !likely {
 		h.front = front{}
 		return false

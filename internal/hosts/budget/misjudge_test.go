@@ -204,3 +204,17 @@ func TestAHostIsNotDownBecauseOnlyItsFailingAccountsAreLeft(t *testing.T) {
 	}
 	require.True(t, h.Down())
 }
+
+func TestAHiddenCountIsFoundThoughTheOtherRouteIsFirstToFindItOpenAgain(t *testing.T) {
+	w := bluesky(1, 10*time.Second)
+	const resting = -1
+	for _, step := range []struct {
+		listings, exports int
+		lasts             time.Duration
+	}{{4, resting, 1500 * ms}, {1, 0, 500 * ms}, {resting, 0, 8300 * ms}, {1, 0, 300 * ms}, {resting, 0, 10 * time.Second}} {
+		w.jobs[General], w.jobs[Repo] = step.listings, step.exports
+		w.run(step.lasts)
+	}
+	w.run(time.Minute)
+	assert.Greater(t, w.ok, 540, "the host allows 600")
+}
