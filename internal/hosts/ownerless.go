@@ -24,8 +24,7 @@ func (s *Service) GetOwnerless(ctx context.Context, target string) (_ *http.Resp
 		return nil, usual, err
 	}
 	slot.Sent()
-	terms := budget.Terms{}.AtLeast(0)
-	resp, err := s.client.Do(req.WithContext(slot.Begin(ctx, terms.First, terms.Stall, false)), true, maxExportBytes)
+	resp, err := s.client.Do(req.WithContext(slot.Begin(ctx, timeouts{}.patience(budget.Terms{}))), true, maxExportBytes)
 	if err != nil {
 		slot.Release()
 		return nil, usual, err

@@ -197,12 +197,10 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, asked subject, 
 		return nil, err
 	}
 	c.permit.Subject = asked.hash
-	terms := c.permit.Terms.AtLeast(0)
-	if waited, ok := s.outwaited.Peek(asked); ok && c.permit.Health != budget.Hanging {
-		terms = terms.AtLeast(budget.Longer(waited)) // The host answers others, so this one may only be large.
-	}
+	before, _ := s.outwaited.Peek(asked)
+	patience := before.patience(c.permit.Terms)
 	slot, c.slot, c.sent = c.slot, nil, time.Now()
-	resp, err = s.client.Do(req.WithContext(slot.Begin(req.Context(), terms.First, terms.Stall, terms.Alive)), trusted, c.maxBytes)
+	resp, err = s.client.Do(req.WithContext(slot.Begin(req.Context(), patience)), trusted, c.maxBytes)
 	if host == s.cfg.Seed && ctx.Err() == nil {
 		s.noteSeed(resp)
 	}
@@ -235,20 +233,37 @@ func (s *Service) send(ctx context.Context, c *call, u *url.URL, asked subject, 
 	return nil, err
 }
 
+// timeouts counts how a subject's requests have run out of patience. Others may succeed meanwhile, if it alone is large.
+type timeouts struct{ silences, trickles int }
+
+// patience adds to a permit's terms. A trickle may never end, so it earns time slowly.
+func (t timeouts) patience(terms budget.Terms) slots.Patience {
+	stretch := func(wait time.Duration) time.Duration {
+		wait = max(wait, budget.LeastPatience)
+		return max(budget.Stretch(wait, terms.Timeouts), budget.Stretch(wait, t.silences))
+	}
+	behind := min(budget.LeastPatience<<min(max(t.trickles-2, 0), 8), budget.MaxPatience)
+	return slots.Patience{First: stretch(terms.First), Stall: stretch(terms.Stall), Behind: behind, Alive: terms.Alive}
+}
+
 // finishOf says what the end of a request shows of its host's speed.
 func (s *Service) finishOf(ctx context.Context, asked subject, headers budget.Outcome, t slots.Timing, err error) budget.Finish {
 	f := budget.Finish{Took: t.Took, Silence: t.Silence}
-	switch {
+	switch before, known := s.outwaited.Peek(asked); {
 	case errors.Is(err, slots.ErrSilent):
 		f.Outcome = budget.Failed
-		s.outwaited.Add(asked, t.Silence)
+		s.outwaited.Add(asked, timeouts{before.silences + 1, before.trickles})
+	case errors.Is(err, slots.ErrTrickle):
+		s.outwaited.Add(asked, timeouts{before.silences, before.trickles + 1})
 	case errors.Is(err, slots.ErrCut), err != nil && ctx.Err() != nil, headers == budget.Refused:
 	case headers.IsFailure():
 		f.Outcome = budget.Unavailable
 	case err == nil:
 		f.Outcome = budget.Succeeded
-		if t.Silence < slowReply {
+		if known && t.Took < slowReply {
 			s.outwaited.Remove(asked)
+		} else if known {
+			s.outwaited.Add(asked, timeouts{min(before.silences, 1), before.trickles}) // It will be slow next time too.
 		}
 	}
 	return f

@@ -60,11 +60,11 @@ type Service struct {
 	found       finds
 	seedFailed  atomic.Pointer[time.Time] // when its run of failures began
 	maxHosts    int
-	refused     *lru.Cache[subject, time.Time]     // until when each must not be asked for
-	outwaited   *lru.Cache[subject, time.Duration] // how long each was last waited for in vain
-	servers     *lru.Cache[string, string]         // by host, where its last request went
-	standIns    *lru.Cache[string, standIn]        // by host that lacks getRepoStatus
-	plainHosts  sync.Map                           // the names of those found not to be relays
+	refused     *lru.Cache[subject, time.Time] // until when each must not be asked for
+	outwaited   *lru.Cache[subject, timeouts]
+	servers     *lru.Cache[string, string]  // by host, where its last request went
+	standIns    *lru.Cache[string, standIn] // by host that lacks getRepoStatus
+	plainHosts  sync.Map                    // the names of those found not to be relays
 	suspicions  suspicions
 	views       map[string]*relayView // by relay
 	bansKnown   chan struct{}
@@ -118,7 +118,7 @@ func newService(cfg Config, c placement, mirror Mirror) *Service {
 	}
 	s.client.Net, s.maxHosts = cfg.Net, MaxHosts
 	s.refused, _ = lru.New[subject, time.Time](maxRefused) // It fails only for a size of 0.
-	s.outwaited, _ = lru.New[subject, time.Duration](maxRefused)
+	s.outwaited, _ = lru.New[subject, timeouts](maxRefused)
 	s.servers, _ = lru.New[string, string](maxServers)
 	s.standIns, _ = lru.New[string, standIn](maxRemembered)
 	s.views, s.bansKnown = map[string]*relayView{}, make(chan struct{})

@@ -88,8 +88,8 @@ func (s *Service) OpenStream(ctx context.Context, ws machine.WebSocket, target s
 	u.RawQuery = ""
 	c.permit.Subject = subjectOf(u)
 	ws.Net, ws.UserAgent = s.client.Network(u.Scheme == "https"), s.UserAgent()
-	sent, terms := time.Now(), c.permit.Terms.AtLeast(0)
-	conn, resp, err := ws.Open(c.slot.Begin(ctx, terms.First, terms.Stall, false), target)
+	sent := time.Now()
+	conn, resp, err := ws.Open(c.slot.Begin(ctx, timeouts{}.patience(budget.Terms{})), target)
 	// A proxy that cannot pass a WebSocket on says nothing of how other requests will fare.
 	if resp == nil || resp.StatusCode >= http.StatusInternalServerError {
 		c.report(budget.Abandoned, budget.Headers{}, time.Since(sent))(budget.Finish{})

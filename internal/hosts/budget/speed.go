@@ -21,8 +21,8 @@ const (
 	prompt                             = 2 * time.Second
 	usualExports, ampleRate, mostAmple = 96, 2000, 16
 
-	// Any request is waited for this long, or patienceFactor times as long as its host has lately kept silent.
-	leastPatience  = 30 * time.Second
+	// LeastPatience is how long any request is waited for, or patienceFactor times as long as its host has lately kept silent.
+	LeastPatience  = 30 * time.Second
 	patienceFactor = 4
 	// Some hosts build a whole export before they answer, and the others tell little of a large one.
 	exportPatience = 2 * time.Minute
@@ -34,22 +34,24 @@ const (
 type Terms struct {
 	_ struct{} `cbor:",toarray"`
 
-	// First is how long to wait for the reply to begin, and Stall how far it may then fall behind.
+	// First is how long to wait for the reply to begin, and Stall how long it may then pause.
 	First, Stall time.Duration
 	// Open is how many requests are open on the route, with this one.
 	Open int
+	// Timeouts is how many the route has had running. See Stretch.
+	Timeouts int
 	// Alive says that the host has replied lately, so that silence is likely to be work.
 	Alive bool
 }
 
-// AtLeast returns terms that wait for so long at least, and never less than any request.
-func (t Terms) AtLeast(wait time.Duration) Terms {
-	t.First, t.Stall = max(t.First, wait, leastPatience), max(t.Stall, wait, leastPatience)
-	return t
+// Stretch is the wait that follows so many timeouts running. Only a longer one tells
+// a slow host from one that hangs, but it delays the return of the latter. So it comes after 1, 4, 16... of them.
+func Stretch(wait time.Duration, timeouts int) time.Duration {
+	if n := uint(timeouts); bits.OnesCount(n) != 1 || bits.TrailingZeros(n)%2 == 1 {
+		return wait
+	}
+	return max(wait, min(max(2*wait, exportPatience)*time.Duration(min(timeouts, 2)), MaxPatience))
 }
-
-// Longer is how long to wait for what has not come in so long.
-func Longer(waited time.Duration) time.Duration { return min(patienceFactor*waited, MaxPatience) }
 
 // Finish is how a whole request went, to the end of its reply.
 type Finish struct {
@@ -135,23 +137,17 @@ func (h *Host) Window(now Time, r Route) int {
 // Terms are those of a request that will be one of so many on r. If a loaded repo waits for it, it is not given longer on a mere chance.
 func (h *Host) Terms(now Time, r Route, open int, awaited bool) Terms {
 	s := &h.routes[r].speed
-	stall := max(leastPatience, min(patienceFactor*s.slowest, patienceFactor*MaxPatience))
+	stall := max(LeastPatience, min(patienceFactor*s.slowest, patienceFactor*MaxPatience))
 	first := stall
 	if r == Repo && (!awaited || s.slowest == 0) {
 		first = max(first, exportPatience)
 	}
-	// Only a longer wait tells a slow host from one that hangs. Thousands hang, so it comes after 1, 4, 16... timeouts.
-	if n := uint(s.timeouts); bits.OnesCount(n) == 1 && bits.TrailingZeros(n)%2 == 0 {
-		first = max(first, Longer(first*time.Duration(min(n, 2))))
-		stall = max(stall, Longer(stall*time.Duration(min(n, 2))))
+	if s.took > 0 { // Those ahead of it take their time too.
+		first += min(time.Duration(float64(open-1)*s.took/s.open*float64(time.Second)), first*(firstWindow-1))
+	} else if r == Repo && !awaited {
+		first *= time.Duration(min(open, firstWindow))
 	}
-	var each time.Duration // of those ahead of it
-	if s.took > 0 {
-		each = time.Duration(s.took / s.open * float64(time.Second))
-	} else if r == Repo {
-		each = first
-	}
-	return Terms{First: first + min(time.Duration(open-1)*each, (firstWindow-1)*first), Stall: stall, Open: open, Alive: h.recent(now) && !h.hangs}
+	return Terms{First: first, Stall: stall, Open: open, Timeouts: s.timeouts, Alive: h.recent(now) && !h.hangs}
 }
 
 // slowest is the longest that the host has lately taken to answer anything.
@@ -162,9 +158,9 @@ func (h *Host) slowest() (longest time.Duration) {
 	return longest
 }
 
-// savedSlowest is coarse, so that it changes seldom. It is zero for the many hosts that leastPatience covers.
+// savedSlowest is coarse, so that it changes seldom. It is zero for the many hosts that LeastPatience covers.
 func (s *speed) savedSlowest() time.Duration {
-	if s.slowest*patienceFactor <= leastPatience {
+	if s.slowest*patienceFactor <= LeastPatience {
 		return 0
 	}
 	return time.Second << bits.Len64(uint64(s.slowest/time.Second))

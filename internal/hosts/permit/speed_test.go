@@ -61,8 +61,8 @@ func (h *slowHost) serve(ctx context.Context, p *Permit) {
 	outcome := budget.Succeeded
 	if h.proxy > 0 && took > h.proxy {
 		outcome, took = budget.Unavailable, h.proxy
-	} else if took > p.Terms.First {
-		outcome, took = budget.Failed, p.Terms.First
+	} else if patience := budget.Stretch(p.Terms.First, p.Terms.Timeouts); took > patience {
+		outcome, took = budget.Failed, patience
 	}
 	syncx.Sleep(ctx, took)
 	p.Report(outcome, budget.Headers{}, took)

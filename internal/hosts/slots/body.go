@@ -8,27 +8,37 @@ import (
 	"time"
 )
 
-// ErrSilent ends a request whose host has used up its patience.
-var ErrSilent = errors.New("host kept silent for too long, or sent under 512 bytes a second")
+// These end a request whose host has used up its patience.
+var (
+	ErrSilent  = errors.New("host kept silent for too long")
+	ErrTrickle = errors.New("host sent under 512 bytes a second")
+)
 
 const (
-	// A host's silence grows while we wait for it, and what it sends pays that off at minSpeed bytes a second.
-	minSpeed = 512
+	// A reply falls behind while we wait for it, by up to longestGap at a time, and catches up a second with each minSpeed bytes.
+	minSpeed, longestGap = 512, 10 * time.Second
 	// A reply has begun after so many bytes. Some hosts send the headers, and an export's, before they set to work.
 	opening = 256
 	// A reply that took longer than this shows a host that is working through a queue.
 	queued = time.Second
 )
 
-// Begin says that the request is leaving. It must use the context that is returned, which
-// ends once the host has been silent for first, or for stall after the reply has begun.
-func (s *Slot) Begin(ctx context.Context, first, stall time.Duration, alive bool) context.Context {
+// Patience is how long a request is waited for.
+type Patience struct {
+	First, Stall time.Duration // of silence before the reply has begun, and after
+	Behind       time.Duration // minSpeed
+	// Alive says that its host is likely to be at work, so that others should be cut off first.
+	Alive bool
+}
+
+// Begin says that the request is leaving. It must use the context that is returned.
+func (s *Slot) Begin(ctx context.Context, p Patience) context.Context {
 	s.pool.mu.Lock()
 	defer s.pool.mu.Unlock()
 	ctx, s.cancel = context.WithCancelCause(ctx)
-	s.ctx, s.began, s.first, s.stall, s.alive = ctx, time.Now(), first, stall, alive
+	s.ctx, s.began, s.patience = ctx, time.Now(), p
 	s.silent.Store(&s.began)
-	s.timer = time.AfterFunc(min(first, stall), s.check)
+	s.timer = time.AfterFunc(min(p.First, p.Stall), s.check)
 	return ctx
 }
 
@@ -42,9 +52,9 @@ func (s *Slot) check() {
 	if s.place == nil {
 		return
 	}
-	left := s.first
+	left := s.patience.First
 	if s.opened.Load() {
-		left = s.stall
+		left = s.patience.Stall
 	}
 	if since, sent := s.silent.Load(), s.sent.Load(); since != nil && sent != nil {
 		if sent.After(*since) {
@@ -58,13 +68,13 @@ func (s *Slot) check() {
 	if left <= 0 {
 		s.cancel(ErrSilent)
 	} else {
-		s.timer.Reset(min(left, s.stall/4)) // Silence that was owed already may come to count with the next read.
+		s.timer.Reset(min(left, s.patience.Stall)) // The reply may begin meanwhile.
 	}
 }
 
-// Err returns ErrSilent or ErrCut in place of the error that either has caused.
+// Err returns why the slot has ended a request, in place of the error that this has caused.
 func (s *Slot) Err(err error) error {
-	if cause := context.Cause(s.ctx); err != nil && !errors.Is(err, io.EOF) && (errors.Is(cause, ErrSilent) || errors.Is(cause, ErrCut)) {
+	if cause := context.Cause(s.ctx); err != nil && !errors.Is(err, io.EOF) && (errors.Is(cause, ErrSilent) || errors.Is(cause, ErrTrickle) || errors.Is(cause, ErrCut)) {
 		return cause
 	}
 	return err
@@ -86,25 +96,27 @@ type body struct {
 	slot  *Slot
 	ended func(Timing, error)
 
-	mu      sync.Mutex // A body may be closed during a read.
-	timing  Timing
-	silence time.Duration
-	bytes   int
+	mu     sync.Mutex // A body may be closed during a read.
+	timing Timing
+	bytes  int
 }
 
 func (b *body) Read(p []byte) (int, error) {
 	start := time.Now()
-	b.slot.silent.Store(new(start.Add(-b.silence)))
+	b.slot.silent.Store(&start)
 	n, err := b.ReadCloser.Read(p)
 	b.slot.silent.Store(nil)
 
 	waited := time.Since(start)
 	b.mu.Lock()
-	b.timing = Timing{b.timing.Took + waited, max(b.timing.Silence, b.silence+waited)}
+	b.timing = Timing{b.timing.Took + waited, max(b.timing.Silence, waited)}
 	b.mu.Unlock()
-	b.silence = max(0, b.silence+waited-time.Duration(n)*time.Second/minSpeed)
-	if b.bytes += n; b.bytes >= opening && !b.slot.opened.Swap(true) {
-		b.silence = 0
+	behind := max(0, time.Duration(b.slot.behind.Load())+min(waited, longestGap)-time.Duration(n)*time.Second/minSpeed)
+	b.slot.behind.Store(int64(behind))
+	b.bytes += n
+	if b.slot.opened.Store(b.bytes >= opening); behind > b.slot.patience.Behind && err == nil {
+		err = ErrTrickle
+		b.slot.cancel(err)
 	}
 	if err = b.slot.Err(err); errors.Is(err, io.EOF) {
 		b.end(nil)

@@ -55,14 +55,14 @@ type Slot struct {
 	granted chan struct{}
 	silent  atomic.Pointer[time.Time] // since when; nil while the request does not wait for its host
 	sent    atomic.Pointer[time.Time]
-	opened  atomic.Bool // its reply has begun
+	behind  atomic.Int64 // how far its reply is, as a time.Duration
+	opened  atomic.Bool  // its reply has begun
 
 	// Set by Begin.
-	ctx          context.Context
-	began        time.Time
-	first, stall time.Duration
-	alive        bool
-	timer        *time.Timer
+	ctx      context.Context
+	began    time.Time
+	patience Patience
+	timer    *time.Timer
 
 	// Guarded by pool.mu.
 	host   *host
@@ -140,7 +140,7 @@ func (p *Pool) cutSilent() {
 		for e, spared := p.held.Front(), 0; e != nil && needed > 0; e = e.Next() {
 			switch s := e.Value.(*Slot); {
 			case s.cut || s.silenceLocked(now) < patience:
-			case s.alive && spared < p.size/2:
+			case s.patience.Alive && spared < p.size/2:
 				spared++
 			default:
 				s.cut = true
@@ -156,7 +156,9 @@ func (s *Slot) silenceLocked(now time.Time) time.Duration {
 	since := s.silent.Load()
 	if since == nil {
 		return 0
-	} else if replied := s.host.replied.Load(); replied != nil && replied.After(*since) {
+	}
+	since = new(since.Add(-time.Duration(s.behind.Load()))) // Or a trickle could keep a slot.
+	if replied := s.host.replied.Load(); replied != nil && replied.After(*since) {
 		since = replied
 	}
 	return now.Sub(*since)

@@ -16,11 +16,13 @@ import (
 
 var patience = [Ranks]time.Duration{time.Second, time.Second, 10 * time.Second}
 
+var endless = Patience{First: time.Hour, Stall: time.Hour, Behind: time.Hour}
+
 func ignore(Timing, error) {}
 
 // hang runs a request that gets no reply, and returns its context.
 func hang(t *testing.T, s *Slot) context.Context {
-	ctx := s.Begin(t.Context(), time.Hour, time.Hour, false)
+	ctx := s.Begin(t.Context(), endless)
 	context.AfterFunc(ctx, s.Release)
 	return ctx
 }
@@ -74,7 +76,7 @@ func TestATrickleIsCutButNotASlowReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := New(2, patience)
 		idle, trickling := p.TryTake("a"), p.TryTake("b")
-		unread, ctx := idle.Begin(t.Context(), time.Hour, time.Hour, false), trickling.Begin(t.Context(), time.Hour, time.Hour, false)
+		unread, ctx := idle.Begin(t.Context(), endless), trickling.Begin(t.Context(), endless)
 		idle.Replied(http.NoBody, 0, ignore)
 		r, w := io.Pipe()
 		context.AfterFunc(ctx, func() { w.CloseWithError(context.Cause(ctx)) })
@@ -96,7 +98,7 @@ func TestHostsThatAreAliveKeepHalfOfTheSlots(t *testing.T) {
 		var ctxs []context.Context
 		for _, host := range []string{"a", "b"} {
 			s := p.TryTake(host)
-			ctxs = append(ctxs, s.Begin(t.Context(), time.Hour, time.Hour, true))
+			ctxs = append(ctxs, s.Begin(t.Context(), Patience{time.Hour, time.Hour, time.Hour, true}))
 			context.AfterFunc(s.ctx, s.Release)
 		}
 		waitFor(t, p, 0)
@@ -125,13 +127,13 @@ func (d drip) body(ctx context.Context) io.ReadCloser {
 func TestStallsAndTricklesEndButSlowHostsAndReadersDoNot(t *testing.T) {
 	const s = time.Second
 	for d, ends := range map[drip]time.Duration{
-		{time.Hour, s, 1 << 20}: 120 * s, {0, time.Hour, 1 << 20}: 30 * s, {0, s, 100}: 40 * s,
+		{time.Hour, s, 1 << 20}: 120 * s, {0, time.Hour, 1 << 20}: 30 * s, {0, s, 100}: 38 * s,
 		{0, 10 * s, 64 << 10}: 0, {0, s, 1 << 10}: 0, {100 * s, s, 1 << 10}: 0,
 	} {
 		for _, unread := range []time.Duration{0, 10 * time.Minute} {
 			synctest.Test(t, func(t *testing.T) {
 				slot, ended := New(1, patience).TryTake("a"), Timing{}
-				ctx := slot.Begin(t.Context(), 120*s, 30*s, false)
+				ctx := slot.Begin(t.Context(), Patience{First: 120 * s, Stall: 30 * s, Behind: 30 * s})
 				slot.Sent()
 				body := slot.Replied(d.body(ctx), 0, func(t Timing, _ error) { ended = t })
 				time.Sleep(unread)
@@ -141,7 +143,7 @@ func TestStallsAndTricklesEndButSlowHostsAndReadersDoNot(t *testing.T) {
 				if ends == 0 {
 					require.NoError(t, err, d)
 				} else {
-					require.ErrorIs(t, err, ErrSilent, d)
+					require.ErrorIs(t, err, map[bool]error{true: ErrTrickle, false: ErrSilent}[d.bytes == 100], d)
 					require.InDelta(t, ends, ended.Took, float64(2*s), d)
 				}
 			})
@@ -155,7 +157,7 @@ func TestARequestWaitsWhileItsHostAnswersThoseAheadOfIt(t *testing.T) {
 		p := New(100, patience)
 		serve := func(after time.Duration) {
 			s := p.TryTake("a")
-			s.Begin(t.Context(), 30*time.Second, 30*time.Second, false)
+			s.Begin(t.Context(), Patience{First: 30 * time.Second, Stall: 30 * time.Second})
 			s.Sent()
 			time.AfterFunc(after, func() {
 				assert.NoError(t, s.ctx.Err())
@@ -166,7 +168,7 @@ func TestARequestWaitsWhileItsHostAnswersThoseAheadOfIt(t *testing.T) {
 			serve(time.Duration(i+1) * each)
 		}
 		last := p.TryTake("a")
-		lost := last.Begin(t.Context(), 30*time.Second, 30*time.Second, false)
+		lost := last.Begin(t.Context(), Patience{First: 30 * time.Second, Stall: 30 * time.Second})
 		last.Sent()
 		time.Sleep(11 * each)
 		require.NoError(t, lost.Err())
