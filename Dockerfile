@@ -14,7 +14,8 @@ RUN apt-get update \
  && install -d -o 2480 -g 2480 -m 0700 /data
 COPY --from=build /atmirror /usr/local/bin/atmirror
 USER 2480:2480
-ENV ATMIRROR_DATA=/data ATMIRROR_LISTEN=0.0.0.0:2480
+# A node of a cluster needs memory at /seals that outlasts its container.
+ENV ATMIRROR_DATA=/data ATMIRROR_SEAL_DIR=/seals ATMIRROR_LISTEN=0.0.0.0:2480
 VOLUME /data
 EXPOSE 2480 2481
 ENTRYPOINT ["atmirror"]

@@ -141,6 +141,8 @@ type Config struct {
 	Replicas int
 	// DeadAfter is how long a node may be silent before it is replaced. Zero means 5 minutes.
 	DeadAfter time.Duration
+	// SealDir is a directory in memory that outlasts the process, which lets a node restart while another is down. Empty means /dev/shm.
+	SealDir string
 	// CopyBytes caps the bytes a second of shards and backups that the node sends, and those it receives. Zero picks the default.
 	CopyBytes int64
 	// LogBytes caps the Raft log that is kept for a replica that is down. Zero means 16 GiB.
@@ -228,7 +230,7 @@ func (c Config) engine() engine.Config {
 		HostLimits: c.HostLimits, IgnoreBans: c.IgnoreBans, RelaysOnly: c.RelaysOnly, Contact: c.Contact, Chosen: c.Chosen || len(c.DIDs) > 0 || c.SignalCollection != "", Signal: c.SignalCollection, WholeNetwork: c.WholeNetwork, DIDs: c.DIDs, Collections: c.Collections,
 		Exclusions: query.Exclusions(c.Exclusions), DemandsExclusions: !c.NoExclusions, Backups: c.schedule(), Labelers: c.Labelers,
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Secret: c.Secret, OldSecret: c.OldSecret, Zone: c.Zone,
-		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,
+		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, SealDir: c.SealDir, CopyBytes: c.CopyBytes, LogBytes: c.LogBytes,
 		CacheBytes: c.CacheBytes, IdentityCacheBytes: c.IdentityCacheBytes,
 		Apps: convert(c.Apps, AppConfig.inner), LogLimits: shard.LogLimits{Age: c.FeedAge, Bytes: uint64(c.FeedBytes)}, Logger: c.Logger,
 	}
@@ -271,7 +273,7 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	channel := tap.New(tap.Config{Collections: tapFilter, AckTimeout: cfg.TapAckTimeout, Webhook: webhook, Logger: cfg.Logger})
 	inner := cfg.engine()
 	inner.FS, inner.Net, inner.Clock = on.FS, on.Net, on.Clock
-	inner.Versions, inner.OnWrite = on.Versions, on.OnWrite
+	inner.Memory, inner.Versions, inner.OnWrite = on.Memory, on.Versions, on.OnWrite
 	var checker *handles.Checker
 	inner.Register = func(n *engine.Node) {
 		checker = handles.NewChecker(cfg.lookups(on, n.Hosts().UserAgent()))

@@ -70,6 +70,7 @@ type runCmd struct {
 	Zone       string        `group:"Cluster" placeholder:"NAME" help:"This node's zone or rack. Each shard's copies are spread over the zones."`
 	Shards     int           `group:"Cluster" placeholder:"N" help:"Shards of a new cluster (default 64). Fixed for its life."`
 	DeadAfter  time.Duration `group:"Cluster" placeholder:"TIME" help:"Silence after which a node is replaced (default 5m)."`
+	SealDir    string        `group:"Cluster" placeholder:"DIR" help:"Directory in memory that outlasts the process, which lets a node restart while another is down (default /dev/shm)."`
 	CopyRate   byteSize      `group:"Cluster" placeholder:"SIZE" help:"Most bytes a second for rebuilds and backups, each way (default 1GiB)."`
 	LogLimit   byteSize      `group:"Cluster" placeholder:"SIZE" help:"Raft log kept for a node that is down (default 16GiB)."`
 	Replicas   int           `group:"Cluster" placeholder:"N" help:"Copies of each shard, once there are that many nodes (default 3)."`
@@ -119,7 +120,7 @@ func (c *runCmd) plain(p *Program) atmirror.Config {
 		Relays: trimmed(c.Relay), RelayIsHost: trimmed(c.RelayIsHost), PLC: strings.TrimSpace(c.PLC), PLCExport: strings.TrimSpace(c.PLCExport), SeedFrom: strings.TrimSpace(c.SeedFrom), SeedPassword: c.SeedPassword, DNS: c.DNS, Labelers: trimmed(c.Labeler),
 		HostLimits: trimmed(c.HostLimit), IgnoreBans: c.IgnoreBans, RelaysOnly: c.RelaysOnly, Contact: strings.TrimSpace(c.Contact), Chosen: c.Chosen || c.DIDs != "" || c.SignalCollection != "", WholeNetwork: c.WholeNetwork, Collections: trimmed(c.Collections),
 		PeerListen: c.PeerListen, Advertise: c.Advertise, Join: trimmed(c.Join), Secret: c.Secret, OldSecret: c.OldSecret, Zone: strings.TrimSpace(c.Zone),
-		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, CopyBytes: int64(c.CopyRate), LogBytes: int64(c.LogLimit),
+		Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter, SealDir: c.SealDir, CopyBytes: int64(c.CopyRate), LogBytes: int64(c.LogLimit),
 		TapCollections: trimmed(c.TapCollections), TapAckTimeout: c.TapAckTimeout, TapWebhook: strings.TrimSpace(c.TapWebhook), TapPassword: c.TapPassword, FeedAge: c.FeedKeep, FeedBytes: int64(c.FeedSize),
 		BackupTo: strings.TrimSpace(c.BackupTo), BackupEvery: c.BackupEvery, BackupKeep: c.BackupKeep,
 		SignalCollection: strings.TrimSpace(c.SignalCollection), Apps: p.Apps, Routes: p.Routes,

@@ -26,17 +26,17 @@ services:
     <<: *node
     environment: { <<: *settings, ATMIRROR_ADVERTISE: "node1:2481" }
     ports: ["127.0.0.1:2480:2480"]
-    volumes: ["node1:/data"]
+    volumes: ["node1:/data", "seals:/seals"]
   node2:
     <<: *node
     environment: { <<: *settings, ATMIRROR_ADVERTISE: "node2:2481" }
     ports: ["127.0.0.1:2482:2480"]
-    volumes: ["node2:/data"]
+    volumes: ["node2:/data", "seals:/seals"]
   node3:
     <<: *node
     environment: { <<: *settings, ATMIRROR_ADVERTISE: "node3:2481" }
     ports: ["127.0.0.1:2483:2480"]
-    volumes: ["node3:/data"]
+    volumes: ["node3:/data", "seals:/seals"]
 
   prometheus:
     profiles: [monitoring]
@@ -61,4 +61,6 @@ volumes:
   node1:
   node2:
   node3:
+  seals: # Docker empties memory that no container uses, so the nodes share this.
+    driver_opts: { type: tmpfs, device: tmpfs, o: "size=16m,mode=1777" }
   prometheus:

@@ -11,7 +11,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
@@ -28,7 +30,7 @@ var secrets = map[string]string{"ATMIRROR_SECRET": "a secret for tests only", "A
 const repos = 5
 
 // containers stands in for a container engine. Each runs the program with the image's variables and its own,
-// in which only the addresses and the data directory are replaced.
+// in which only the addresses and the directories are replaced.
 type containers struct {
 	t     *testing.T
 	world *sim.Network
@@ -37,10 +39,12 @@ type containers struct {
 
 type container struct {
 	*testenv.Process
-	t    *testing.T
-	name string
-	env  map[string]string
-	port int // for 2480, and the next for 2481
+	t      *testing.T
+	name   string
+	env    map[string]string
+	memory string // where memory is mounted that outlasts the container
+	run    func()
+	port   int // for 2480, and the next for 2481
 }
 
 func newContainers(t *testing.T) *containers {
@@ -50,8 +54,9 @@ func newContainers(t *testing.T) *containers {
 	return &containers{t: t, world: world}
 }
 
-func (c *containers) add(name string, env map[string]string) {
-	c.all = append(c.all, &container{t: c.t, name: name, env: env, port: testenv.FreePorts(c.t, 2)})
+func (c *containers) add(name string, env map[string]string, memory string) {
+	require.NotEmpty(c.t, memory)
+	c.all = append(c.all, &container{t: c.t, name: name, env: env, memory: memory, port: testenv.FreePorts(c.t, 2)})
 }
 
 // start returns the cluster's status, once that is balanced and has every repo.
@@ -65,13 +70,20 @@ func (c *containers) start() (status gjson.Result) {
 		peers = append(peers, n.name+":2481", n.address(1))
 	}
 	for _, n := range c.all {
-		local := strings.NewReplacer(append([]string{"0.0.0.0:2480", n.address(0), "0.0.0.0:2481", n.address(1), "=/data", "=" + t.TempDir()}, peers...)...)
-		cmd := exec.Command(bin, "run")
+		local := strings.NewReplacer(append([]string{
+			"0.0.0.0:2480", n.address(0), "0.0.0.0:2481", n.address(1), "=/data", "=" + t.TempDir(), "=" + n.memory, "=" + memoryDir(t),
+		}, peers...)...)
+		var env []string
 		for _, v := range append(environ(n.env), image...) {
-			cmd.Env = append(cmd.Env, local.Replace(v))
+			env = append(env, local.Replace(v))
 			require.NotRegexp(t, `:248[01]\b`, local.Replace(v), "that is no container's address")
 		}
-		n.Process = testenv.Start(t, cmd)
+		n.run = func() {
+			cmd := exec.Command(bin, "run")
+			cmd.Env = env
+			n.Process = testenv.Start(t, cmd)
+		}
+		n.run()
 	}
 	for _, n := range c.all {
 		n.Await(t, func() error {
@@ -84,7 +96,29 @@ func (c *containers) start() (status gjson.Result) {
 		})
 		require.NotContains(t, n.Log(), "name no setting")
 	}
+	require.NotContains(t, status.Raw, "unsealed")
 	return status
+}
+
+func memoryDir(t *testing.T) string {
+	dir, err := os.MkdirTemp("/dev/shm", "atmirror-test") //nolint:usetesting // It must be in memory.
+	require.NoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return dir
+}
+
+// crashBesideALoss restarts the second container while the last is down, and waits until every shard answers again.
+func (c *containers) crashBesideALoss() {
+	first, second, last := c.all[0], c.all[1], c.all[len(c.all)-1]
+	require.Error(c.t, last.Stop(syscall.SIGKILL))
+	first.Await(c.t, func() error {
+		_, err := first.get("/xrpc/com.atproto.sync.listRepos", secrets["ATMIRROR_PASSWORD"])
+		return err
+	})
+	time.Sleep(time.Second) // for the second's seal to stop naming the last
+	require.Error(c.t, second.Stop(syscall.SIGKILL))
+	second.run()
+	second.Await(c.t, func() error { _, err := second.get("/readyz", ""); return err })
 }
 
 func (c *containers) addConsumer() {

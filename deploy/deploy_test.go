@@ -32,10 +32,12 @@ func TestComposeFileFormsAClusterWithTheDashboardsMetrics(t *testing.T) {
 	render := tool(t, "docker-compose", "--env-file", os.DevNull, "--profile", "monitoring", "config", "--format", "json")
 	render.Env = append(environ(secrets), "ATMIRROR_CONTACT=you@example.com",
 		"ATMIRROR_RELAY="+c.world.RelayURL(), "ATMIRROR_PLC="+c.world.DirectoryURL(), "ATMIRROR_ALLOW_NET="+c.world.AllowNet())
-	for name, service := range gjson.GetBytes(output(t, render), "services").Map() {
+	file := gjson.ParseBytes(output(t, render))
+	require.Equal(t, "tmpfs", file.Get("volumes.seals.driver_opts.type").Str)
+	for name, service := range file.Get("services").Map() {
 		if env := map[string]string{}; service.Get("build").Exists() {
 			require.NoError(t, json.Unmarshal([]byte(service.Get("environment").Raw), &env))
-			c.add(name, env)
+			c.add(name, env, service.Get(`volumes.#(source=="seals").target`).Str)
 		}
 	}
 	require.Len(t, c.all, 3)
@@ -54,6 +56,14 @@ func TestComposeFileFormsAClusterWithTheDashboardsMetrics(t *testing.T) {
 		if !strings.Contains(expr, " > ") && !strings.Contains(expr, " == ") { // Those select what is wrong.
 			prometheus.Await(t, func() error { return ask(expr) })
 		}
+	}
+	c.crashBesideALoss()
+}
+
+func TestTheServiceKeepsItsSealThroughAStop(t *testing.T) {
+	unit := string(read(t, "atmirror.service"))
+	for _, setting := range []string{"ATMIRROR_SEAL_DIR=/run/atmirror\n", "\nRuntimeDirectory=atmirror\n", "\nRuntimeDirectoryPreserve=yes\n"} {
+		require.Contains(t, unit, setting)
 	}
 }
 
@@ -95,13 +105,14 @@ func TestChartFormsAClusterInZones(t *testing.T) {
 	require.Contains(t, string(refusal), "a pod is not told its zone")
 	set := documents(t, output(t, render("1.35.0"))).Get(`#(kind=="StatefulSet").spec`)
 	pod := set.Get("template.spec.containers.0")
+	require.Equal(t, "Memory", set.Get(`template.spec.volumes.#(name=="seals").emptyDir.medium`).Str)
 	for i := range set.Get("replicas").Int() {
 		name, env := fmt.Sprint("mirror-", i), maps.Clone(secrets)
 		fields := map[string]string{"metadata.name": name, "metadata.labels['topology.kubernetes.io/zone']": fmt.Sprint("zone-", i%3)}
 		for _, v := range pod.Get("env").Array() {
 			env[v.Get("name").Str] = strings.ReplaceAll(v.Get("value").Str, "$(POD)", env["POD"]) + fields[v.Get("valueFrom.fieldRef.fieldPath").Str]
 		}
-		c.add(name+"."+set.Get("serviceName").Str+".space.svc", env)
+		c.add(name+"."+set.Get("serviceName").Str+".space.svc", env, pod.Get(`volumeMounts.#(name=="seals").mountPath`).Str)
 	}
 	zones := c.start().Get("zones").Array()
 	require.Len(t, zones, 3)

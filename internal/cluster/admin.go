@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -73,10 +72,8 @@ func (c *Cluster) serveChange(ctx context.Context, _ int, t rpc.Ticket, ch chang
 	}
 	if ch.Kind == changeJoin {
 		// Finding the node at the address proves that its predecessor there is gone.
-		if g := c.greet(ctx, []string{ch.Addr})[0]; g.err != nil {
-			return nil, fmt.Errorf("%s cannot call it back (check --advertise): %s", c.addr, g.err.Error())
-		} else if g.ID != ch.Node {
-			return nil, fmt.Errorf("another node answers at %s (check --advertise)", ch.Addr)
+		if err := c.callBack(ctx, member{ID: ch.Node, Addr: ch.Addr}); err != nil {
+			return nil, err
 		}
 	}
 	if err := ctl.lead.Confirm(ctx); err != nil {
@@ -186,11 +183,10 @@ func (c *Cluster) administer(ctx context.Context, kind changeKind, node string, 
 	if err != nil && (kind != changeResume || !slices.Contains(known.Barred, node)) {
 		return err
 	}
-	request := c.request
-	if kind == changeRemove {
-		request = c.requestRemoval
-	}
-	if _, err := request(ctx, change{Kind: kind, Node: id, Addr: node}); err != nil {
+	if _, err := c.request(ctx, change{Kind: kind, Node: id, Addr: node}); err != nil {
+		if ctx.Err() == nil && !errors.Is(err, ErrRefused) && c.survey(ctx, known.layout, noBriefing).groups[known.metaSlot()] == nil {
+			err = fmt.Errorf("too few nodes answer to agree on that, so see `cluster status` for what to do: %w", err)
+		}
 		return err
 	}
 	for still := new(standstill); ; {
@@ -212,25 +208,6 @@ func (c *Cluster) administer(ctx context.Context, kind changeKind, node string, 
 			return err
 		}
 	}
-}
-
-// requestRemoval is request for a node that the membership group may be waiting for. One survey or order can fail, so it goes on trying to outlive that.
-func (c *Cluster) requestRemoval(ctx context.Context, ch change) (*layout, error) {
-	c.outliveRemoved(ctx, ch.Node)
-	var tries sync.WaitGroup
-	defer tries.Wait()
-	waiting, answered := context.WithCancel(ctx)
-	defer answered()
-	tries.Go(func() {
-		for syncx.Sleep(waiting, time.Second) {
-			c.outliveRemoved(ctx, ch.Node)
-		}
-	})
-	l, err := c.request(ctx, ch)
-	if err != nil && ctx.Err() == nil && !c.survey(ctx, c.view.Load().layout, noBriefing).reachesMembership() {
-		err = fmt.Errorf("too few nodes answer to agree on a removal, so see `cluster status` for what to do: %w", err)
-	}
-	return l, err
 }
 
 func (l *layout) find(node string) (NodeID, error) {

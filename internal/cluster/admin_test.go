@@ -108,9 +108,7 @@ func TestTrustingTheDisksEndsAWaitForALostNode(t *testing.T) {
 	}
 	s.Nodes[0].Start()
 	s.Nodes[1].Start()
-	s.Await("the cause to be named", func(status cluster.Status) bool {
-		return slices.Contains(status.Problems, s.Nodes[1].Addr+" has restarted, and does not vote until it hears from "+s.Nodes[2].Addr+", or is told to trust its disk")
-	})
+	s.awaitProblem(s.Nodes[1].Addr + " has restarted, and does not vote until it hears from " + s.Nodes[2].Addr + ", or is told to trust its disk")
 	require.Error(t, s.Nodes[0].Ready())
 	trust, err := s.Nodes[0].TrustDisks(s.Context())
 	require.NoError(t, err)

@@ -2,33 +2,32 @@ package cluster_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
-// withOneAway kills the last of three nodes and waits until it has no vote. From then on no shard may be led by its only voter.
+// withOneAway kills the last of three nodes and waits until it is taken for dead, and has no vote. From then on no shard may be led by its only voter.
 func withOneAway(t *testing.T, before func(*store)) *store {
 	t.Parallel()
-	var member [3]atomic.Pointer[cluster.Cluster]
+	var member [4]atomic.Pointer[cluster.Cluster]
 	s := startStore(t, clustertest.Options{
 		Nodes:    3,
 		Register: func(n *clustertest.Node) { member[n.Index].Store(n.Cluster) },
 		Configure: func(n *clustertest.Node, cfg *cluster.Config) {
-			cfg.Tick = 25 * time.Millisecond
+			cfg.Tick, cfg.DeadAfter = 25*time.Millisecond, 3*time.Second
 			cfg.OnLead = func(shard int, _ *replica.Lead) {
-				if status, _ := member[n.Index].Load().Replicas().Status(uint16(shard)); len(status.Voters) == 1 {
+				if status, _ := member[n.Index].Load().Replicas().Status(uint16(shard)); len(status.Voters) == 1 && member[n.Index].Load().Recovered(shard).At == 0 {
 					t.Errorf("shard %d confirms writes on one copy", shard)
 				}
 			}
@@ -50,7 +49,7 @@ func TestARestartWhileANodeIsAwayNeedsNoTrust(t *testing.T) {
 		old := s.Nodes[1].CopyDisk()
 		rollBack = func() { s.Nodes[1].FS = old }
 	})
-	s.Nodes[0].Stop()
+	s.Nodes[0].CutPower()
 	s.Nodes[0].Start()
 	s.write(0, 10)
 	s.Nodes[1].Kill()
@@ -76,18 +75,52 @@ func TestADiskThatIsLostWhileANodeIsAwayIsReplacedBeforeAnyWrite(t *testing.T) {
 	s.requireAll(0, 1, 2)
 }
 
-func TestANodeThatDiesWhileAnotherIsAwayIsRemovedOnceThatIsBack(t *testing.T) {
-	s := withOneAway(t, func(*store) {})
-	s.Nodes[1].Kill()
-	s.Nodes[2].Start()
-	s.Await("the cure to be named", func(status cluster.Status) bool {
-		return slices.ContainsFunc(status.Problems, func(problem string) bool {
-			return strings.HasPrefix(problem, "5 replica groups have only two voters, and wait for "+s.Nodes[1].Addr)
+func TestEachCureEndsTheWaitOfAPair(t *testing.T) {
+	t.Parallel()
+	for name, cure := range map[string]func(*store){
+		"start it":                           func(s *store) { s.Nodes[1].Start() },
+		"start an empty node at its address": func(s *store) { s.Nodes[1].Wipe(); s.Nodes[1].Start() },
+		"run `atmirror cluster recover`":     func(s *store) { s.recover(s.Nodes[1].Addr) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := withOneAway(t, func(*store) {})
+			s.Nodes[1].Kill()
+			s.Nodes[2].Start()
+			s.awaitProblem("5 replica groups have only two voters, and wait for " + s.Nodes[1].Addr)
+			s.awaitProblem(name)
+			cure(s)
+			s.write(2, 10)
+			s.requireAll(0, 2)
 		})
+	}
+}
+
+// recover is `cluster recover` at the first node, for shards that have a copy there.
+func (s *store) recover(lost ...string) {
+	ctx, first := s.Context(), s.Nodes[0]
+	plan, err := first.PlanRecovery(ctx, lost)
+	require.NoError(s.t, err)
+	require.NoError(s.t, first.BeginRecovery(ctx, plan))
+	ended := map[int]cluster.Recovered{}
+	for _, f := range plan.Forks {
+		holder := s.Nodes[slices.IndexFunc(s.Nodes, func(n *clustertest.Node) bool { return n.Cluster != nil && n.Node() == f.Node })]
+		require.NoError(s.t, holder.ForkHere(ctx, f.Shard, nil))
+		ended[f.Shard] = cluster.Recovered{At: first.Recovered(f.Shard).At}
+	}
+	require.NoError(s.t, first.EndRecovery(ctx, ended))
+}
+
+// clone-1, once a pair has formed. If the copy took over, the other voter's old disk would go on with the original.
+func TestACopyAtAnotherAddressDoesNotTakeOverInAPair(t *testing.T) {
+	s := withOneAway(t, func(*store) {})
+	original, copied := s.Nodes[0], s.Add()
+	s.Isolate(original)
+	copied.FS = original.CopyDisk()
+	copied.Start()
+	s.Await("it to wait", func(cluster.Status) bool {
+		return strings.HasSuffix(fmt.Sprint(copied.Ready()), "do not vote until they hear from "+s.Nodes[2].Addr)
 	})
-	require.NoError(t, s.Nodes[2].Remove(s.Context(), s.Nodes[1].Addr))
-	s.write(2, 10)
-	s.requireAll(0, 2)
+	require.Error(t, s.putInTime(1))
 }
 
 func TestTheLastZoneAndOneThatReturnsOutliveTheThird(t *testing.T) {
@@ -95,16 +128,13 @@ func TestTheLastZoneAndOneThatReturnsOutliveTheThird(t *testing.T) {
 	s := startStore(t, clustertest.Options{Nodes: 5, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
 		cfg.Tick, cfg.Zone = 25*time.Millisecond, string("aabbc"[n.Index])
 	}})
-	last := s.Nodes[4]
 	s.Nodes[0].Kill()
 	s.Nodes[1].Kill()
-	s.Await("one voter to be left in each zone", func(cluster.Status) bool {
-		return !slices.ContainsFunc(last.Replicas().Statuses(), func(r replica.Status) bool { return len(r.Voters) != 2 })
-	})
 	for _, n := range s.Nodes[2:4] {
+		s.awaitSealNaming(n, 2)
 		n.Stop()
 		n.Start()
-		s.awaitNil("it to be ready, with or without a vote on the membership", n.Ready)
+		s.awaitNil("it to be ready", n.Ready)
 	}
 	s.write(4, 10)
 	s.Nodes[2].Wipe()
@@ -114,30 +144,33 @@ func TestTheLastZoneAndOneThatReturnsOutliveTheThird(t *testing.T) {
 	s.requireAll(0, 2, 4)
 }
 
-// The two that return cannot show that they have not forgotten writes which they shared only with the lost disk.
+// Unless they have kept their seals, the two that return cannot show that they have not forgotten writes which they shared only with the lost disk.
 func TestFiveCopiesLoseADiskWhileTwoAreDown(t *testing.T) {
 	t.Parallel()
-	s := startStore(t, clustertest.Options{Nodes: 5, Shards: 2, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Replicas = 5 }})
-	s.Nodes[3].Kill()
-	s.Nodes[4].Kill()
-	s.write(0, 10)
-	s.Nodes[2].Wipe()
-	// Its start returns only once a majority has admitted it.
-	ctx, admitted := s.Context(), make(chan error, 1)
-	go func() { admitted <- s.Nodes[2].TryStart(ctx) }()
-	s.requireNoWrite()
-	for _, n := range s.Nodes[3:] {
-		n.Start()
+	for _, powerCut := range []bool{false, true} {
+		t.Run(fmt.Sprint("power cut: ", powerCut), func(t *testing.T) {
+			t.Parallel()
+			s := startStore(t, clustertest.Options{Nodes: 5, Shards: 2, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Replicas = 5 }})
+			for _, n := range s.Nodes[3:] {
+				if n.Kill(); powerCut {
+					n.CutPower()
+				}
+			}
+			s.write(0, 10)
+			s.Nodes[2].Wipe()
+			s.Nodes[2].Start()
+			s.requireNoWrite()
+			s.StartAll()
+			if powerCut {
+				s.awaitProblem("may lack confirmed writes")
+				_, err := s.Nodes[0].TrustDisks(s.Context())
+				require.NoError(t, err)
+			}
+			s.write(0, 10) // The first has the key of the write that was not confirmed, which may have been kept.
+			s.AwaitBalance()
+			s.requireAll(0, 2, 4)
+		})
 	}
-	for _, n := range s.Nodes[3:] {
-		s.awaitProblem(n.Addr + " has restarted, and does not vote until it hears from " + s.Nodes[2].Addr + ", or is told to trust its disk")
-	}
-	_, err := s.Nodes[0].TrustDisks(s.Context())
-	require.NoError(t, err)
-	require.NoError(t, <-admitted)
-	s.write(0, 10) // The first has the key of the write that was not confirmed, which may have been kept.
-	s.AwaitBalance()
-	s.requireAll(0, 2, 4)
 }
 
 func TestADiskThatComesBackAfterAStartWithoutItTakesItsPlaceAgain(t *testing.T) {
@@ -183,16 +216,4 @@ func TestTheSidesOfAPartitionCannotRemoveEachOther(t *testing.T) {
 	s.Heal()
 	s.write(0, 10)
 	s.requireAll(0, 1)
-}
-
-// K120 and K121. journal/absent-votes.md shows why going on would let one old disk lose a write.
-func TestAPairThatLosesAVoterGoesOnWithTheThirdNode(t *testing.T) {
-	s := withOneAway(t, func(*store) {})
-	s.Nodes[1].Kill()
-	s.Nodes[2].Start()
-	s.awaitProblem("have only two voters, and wait for " + s.Nodes[1].Addr)
-	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Second)
-	defer cancel()
-	err := s.put(ctx, 0)
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 }

@@ -41,9 +41,10 @@ type Cluster struct {
 	own       ownMethods
 	host      *replica.Host
 	id        NodeID
-	addr      string     // empty without a peer port
-	boot      string     // tells this process from one that runs on a copy of its disk
-	pool      *peer.Pool // nil without a peer port
+	knownAs   atomic.Uint64 // id, for what runs before the node has a layout, while that can change
+	addr      string        // empty without a peer port
+	boot      string        // tells this process from one that runs on a copy of its disk
+	pool      *peer.Pool    // nil without a peer port
 	stopServe func()
 	startedAt time.Time // of the groups
 
@@ -157,9 +158,11 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	if c.cfg.Restore != nil {
 		c.busy.Go(c.watchRestore)
 	}
-	if empty {
-		return c.awaitAdmission(ctx)
+	if empty && c.host.Blank() {
+		c.awaitHearing(ctx)
 	}
+	l := c.view.Load()
+	c.log.Info("member of the cluster", "cluster", l.Cluster, "node", c.id, "nodes", len(l.Nodes), "shards", l.Shards)
 	return nil
 }
 
@@ -194,13 +197,17 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 			c.fail(fmt.Errorf("another node runs on a copy of %s, or this one on a copy of its directory, and the other has taken this one's place: "+
 				"keep only one of the two, and give a new node an empty directory", cfg.Dir))
 		},
+		SealDir: cfg.SealDir, SealFS: cfg.SealFS, Sealing: c.sealing,
 		Tick: cfg.Tick, FitnessSlack: cfg.FitnessSlack, LogBytes: cfg.LogBytes, SnapshotBytes: cfg.SnapshotBytes,
 	})
 	if err != nil {
 		return false, err
 	}
-	c.id = NodeID(c.host.ID())
+	c.setID()
 	fresh = c.file.Node == 0
+	if l == nil && c.host.Blank() { // A crash came while it took its seat.
+		c.file.Node = c.id
+	}
 	if !fresh && c.file.Node != c.id || l == nil && c.host.ClusterID() != "" {
 		return false, fmt.Errorf("%s and the raft directory in %s are not from the same node: put back the whole data directory, %s",
 			nodeFileName, cfg.Dir, replica.StartAfresh)
@@ -212,6 +219,11 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 		err = c.file.write(cfg.FS, cfg.Dir)
 	}
 	return fresh, err
+}
+
+func (c *Cluster) sealing() bool {
+	v := c.view.Load()
+	return c.cfg.listens() && v != nil && v.active() >= version.Seventh
 }
 
 func (c *Cluster) openNetwork() error {
@@ -246,15 +258,19 @@ func (c *Cluster) startGroups(witnesses []uint64) error {
 	l := c.view.Load()
 	if err := c.host.BindCluster(l.Cluster); err != nil {
 		return err
+	} else if err := c.expectReplicas(l); err != nil {
+		return err
 	}
 	c.host.Start(witnesses...)
 	if err := c.createGroups(l.layout); err != nil {
 		return err
 	}
 	c.untrusted.Store(new(c.startedWith()))
+	if c.host.Blank() { // Its replicas arrive as those of a new node do, which can take hours.
+		c.untrusted.Store(new([]int))
+	}
 	c.startedAt = time.Now()
 	close(c.started)
-	c.log.Info("member of the cluster", "cluster", l.Cluster, "node", c.id, "nodes", len(l.Nodes), "shards", l.Shards)
 	if l.Restoring && c.cfg.Restore == nil {
 		c.log.Warn("nothing is served yet", "because", errRestoring)
 	}
@@ -376,7 +392,7 @@ func (c *Cluster) usable() error {
 func (c *Cluster) ID() string { return c.view.Load().Cluster }
 
 // Node is this node's id.
-func (c *Cluster) Node() NodeID { return c.id }
+func (c *Cluster) Node() NodeID { return NodeID(c.knownAs.Load()) }
 
 // Name is this node's peer address, or "local" if it has none.
 func (c *Cluster) Name() string { return member{Addr: c.addr}.name() }

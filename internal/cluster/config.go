@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -79,7 +80,7 @@ type Config struct {
 	// ReadWhole, if set, returns nil once every row of the local replica of a group has been read. A call that runs
 	// out of time is made again.
 	ReadWhole func(ctx context.Context, shard int) error
-	// OnTrust, if set, is called before this node's disk is trusted. An error keeps it from being so.
+	// OnTrust, if set, is called before this node's disk is trusted, or that of a node in reach. An error keeps it from being so.
 	OnTrust func() error
 	// OnLoneCopy, if set, is called as the only member starts on a copy of its directory. An error stops it.
 	OnLoneCopy func() error
@@ -93,6 +94,10 @@ type Config struct {
 	Tick, FitnessSlack time.Duration
 	LogBytes           int64
 	SnapshotBytes      int
+
+	// SealDir and SealFS are as in package replica. On a real disk, there is a default.
+	SealDir string
+	SealFS  vfs.FS
 
 	// Uptime, if set, stands in for the machine's.
 	Uptime func() Uptime
@@ -116,6 +121,13 @@ func (cfg *Config) fillDefaults() {
 	} else if cfg.Uptime == nil {
 		cfg.Uptime = machineUptime
 	}
+	if !cfg.listens() {
+		cfg.SealDir = ""
+	} else if cfg.SealFS != nil {
+		cfg.SealDir = "/"
+	} else if cfg.SealDir == "" && vfs.Root(cfg.FS) == vfs.Default {
+		cfg.SealDir = defaultSealDir()
+	}
 	if cfg.Dial == nil {
 		network := cfg.Net
 		cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
@@ -132,6 +144,16 @@ func (cfg *Config) fillDefaults() {
 	}
 	slices.Sort(join)
 	cfg.Join = slices.Compact(join)
+}
+
+// defaultSealDir passes over the /dev/shm of a container that ends with this process, since Docker and Podman empty that at each start.
+func defaultSealDir() string {
+	for _, sign := range []string{"/.dockerenv", "/run/.containerenv"} {
+		if _, err := os.Stat(sign); err == nil && os.Getpid() == 1 {
+			return "/seals"
+		}
+	}
+	return "/dev/shm"
 }
 
 func (cfg *Config) listens() bool { return cfg.PeerListen != "" || cfg.Listener != nil }

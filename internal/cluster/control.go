@@ -165,7 +165,7 @@ func (ctl *controller) round(ctx context.Context) (changed bool) {
 	}
 	orders := map[NodeID]order{}
 	for id := range p.reports {
-		if o := (order{Version: p.Version, Moves: moves[id], Drop: p.removals(id), Survive: p.survivals(id)}); len(o.Moves)+len(o.Drop)+len(o.Survive) > 0 {
+		if o := (order{Version: p.Version, Moves: moves[id], Drop: p.removals(id)}); len(o.Moves)+len(o.Drop) > 0 {
 			orders[id] = o
 		}
 	}
@@ -257,7 +257,6 @@ func (ctl *controller) revise(next *layout, p *picture, now time.Time) {
 			}
 		}
 		m.Expected = m.Expected && m.Dead && ctl.expects(m, now)
-		m.Outlived = m.Outlived || p.lost(m.ID) && p.outlived(m.ID)
 		next.Nodes = append(next.Nodes, m)
 	}
 	if slices.Equal(next.Nodes, p.Nodes) {
@@ -276,7 +275,7 @@ type order struct {
 	Version uint64 // of the layout that it follows from
 	Moves   []leadMove
 	Drop    []removal
-	Survive []pair `cbor:",omitempty"`
+	Survive []pair `cbor:",omitempty"` // from a program of version 6, and ignored
 }
 
 // removal is a replica to delete, and how far its group had come when the leader said that it was gone.
@@ -303,9 +302,6 @@ func (c *Cluster) serveOrder(ctx context.Context, o order) (struct{}, error) {
 	if len(o.Moves) > 0 && o.Moves[0].Relief {
 		c.log.Info("this node's cores are full, so it hands a shard's lead to a node with some to spare", "shard", o.Moves[0].Slot, "to", o.Moves[0].To)
 		c.gauge.relieved(time.Now())
-	}
-	if c.view.Load().Version <= o.Version { // A later layout may have brought the lost node back.
-		c.survive(ctx, o.Survive)
 	}
 	c.moveLeads(ctx, o.Moves)
 	return struct{}{}, nil

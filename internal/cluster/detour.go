@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // allowDetours lets this node reach a member through a third while the link between the two is broken.
@@ -36,9 +35,6 @@ func (c *Cluster) otherAddrs() (addrs []string) {
 
 // detoured lists the members that this node reaches only through another, for its report.
 func (c *Cluster) detoured(l *layout) (ids []NodeID) {
-	if l.active() < version.Sixth {
-		return nil
-	}
 	for _, m := range l.Nodes {
 		if addr, _, err := (directory{c}).Reach(m.ID); err == nil && c.pool.Detoured(addr) {
 			ids = append(ids, m.ID)

@@ -31,7 +31,7 @@ func (c *Cluster) DropLate(shard int, term, commit uint64) {
 func (c *Cluster) NoteUnreached() { c.unreached.Store(true) }
 
 // MissController is as if the controller had not called for long.
-func (c *Cluster) MissController() { c.briefed.Store(nil) }
+func (c *Cluster) MissController() { c.briefed.Store(new(time.Time)) }
 
 // BriefedSince reports whether the controller has called.
 func (c *Cluster) BriefedSince(t time.Time) bool {

@@ -50,7 +50,7 @@ func (h hello) versions() version.Range {
 
 func (c *Cluster) hello() hello {
 	mine := c.Versions()
-	h := hello{Format: mine.Oldest, Newest: mine.Newest, ID: c.id, Addr: c.addr, Boot: c.boot, Running: c.running(), Apps: c.appsAt(mine.Oldest), Run: c.host.Incarnation(uint64(c.id))}
+	h := hello{Format: mine.Oldest, Newest: mine.Newest, ID: c.Node(), Addr: c.addr, Boot: c.boot, Running: c.running(), Apps: c.appsAt(mine.Oldest), Run: c.host.Incarnation(uint64(c.Node()))}
 	if v := c.view.Load(); v != nil {
 		h.Cluster, h.Version = v.Cluster, v.Version
 	} else {
@@ -67,7 +67,7 @@ func (c *Cluster) serveHello(_ context.Context, from peer.Header, caller hello) 
 	c.notePeer(caller)
 	c.noteVersion(caller.Cluster, caller.Addr, caller.Version)
 	h := c.hello()
-	if caller.ID != c.id {
+	if caller.ID != h.ID {
 		h.Yours = c.host.Incarnation(uint64(caller.ID))
 	}
 	if h.Cluster != "" && (caller.Cluster == "" || caller.Cluster == h.Cluster && caller.Version < h.Version) {

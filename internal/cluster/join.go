@@ -38,7 +38,7 @@ func (c *Cluster) enter(ctx context.Context, fresh bool) error {
 	began, logged := time.Now(), time.Now().Add(-8*time.Second)
 	for {
 		l, err := c.seek(ctx, time.Since(began) >= claimWait)
-		if l != nil {
+		if l != nil && err == nil {
 			return c.become(l, fresh)
 		}
 		if _, ok := errors.AsType[notYet](err); !ok {
@@ -172,6 +172,7 @@ func (c *Cluster) joinThrough(ctx context.Context, members []greeting) (*layout,
 	if l.member(c.id) != nil {
 		return l, nil
 	}
+	seat := l.seatAt(c.addr)
 	if c.vetJoin != nil {
 		if err := c.vetJoin(ctx, newest.at); err != nil {
 			return nil, err
@@ -179,8 +180,14 @@ func (c *Cluster) joinThrough(ctx context.Context, members []greeting) (*layout,
 	}
 	var err error
 	for _, g := range members {
-		if l, err = c.askToJoin(ctx, g.at); err == nil {
+		switch l, err = c.askToJoin(ctx, g.at); {
+		case err != nil:
+		case l.member(c.id) != nil:
 			return l, nil
+		case seat != 0 && l.seatAt(c.addr) == seat:
+			return newest.Layout, c.takeSeat(seat)
+		default:
+			err = fmt.Errorf("%s has an outdated list of members", g.at)
 		}
 	}
 	return nil, notYet{fmt.Errorf("cluster %s has not admitted this node: %w", newest.Cluster, err)}
@@ -206,24 +213,10 @@ func (c *Cluster) serveJoin(ctx context.Context, h peer.Header, m member) (*layo
 	if h.Cluster != "" && h.Cluster != c.ID() {
 		return nil, fmt.Errorf("%s is in cluster %s, not in %s", c.addr, c.ID(), h.Cluster)
 	}
-	if c.outlivePredecessor(ctx, m) && h.Cluster == "" {
-		return c.view.Load().layout, nil // Its admission needs its own vote, so it starts its replicas first, and then asks again.
+	if l := c.view.Load().layout; h.Cluster == "" && l.seatAt(m.Addr) != 0 {
+		return l, c.checkSeat(ctx, l.seatAt(m.Addr), m)
 	}
 	return c.request(ctx, change{Kind: changeJoin, Node: m.ID, Addr: m.Addr})
-}
-
-// awaitAdmission waits until the layout has this node.
-func (c *Cluster) awaitAdmission(ctx context.Context) error {
-	for v := c.view.Load(); v.member(c.id) == nil; v = c.view.Load() {
-		select {
-		case <-v.replaced:
-		case <-c.ctx.Done():
-			return c.Err()
-		case <-ctx.Done():
-			return fmt.Errorf("cluster %s has not admitted this node: %w", v.Cluster, ctx.Err())
-		}
-	}
-	return nil
 }
 
 // become durably makes this node a member.
@@ -233,7 +226,7 @@ func (c *Cluster) become(l *layout, fresh bool) error {
 	}
 	// A founder that started before, and finds its cluster under way, may be an
 	// old copy of a disk that has since voted. It leaves its replicas to their leaders.
-	c.file.Founding = slices.Contains(l.Founders, c.id) && (fresh || l.Version == 1)
+	c.file.Founding = slices.Contains(l.Founders, c.id) && (fresh || l.Version == 1) && !c.host.Blank()
 	c.file.Layout = l
 	if err := c.file.write(c.cfg.FS, c.cfg.Dir); err != nil {
 		return err

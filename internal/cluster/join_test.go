@@ -99,10 +99,10 @@ func TestAWipedNodeReplacesItself(t *testing.T) {
 
 	wiped.Wipe()
 	wiped.Start()
-	require.NotEqual(t, oldID, wiped.Node())
+	require.Equal(t, oldID, wiped.Node())
 	check()
 
-	// Its first disk comes back, under an id that the cluster has forgotten.
+	// Its first disk comes back, and is an old one.
 	wiped.Kill()
 	wiped.FS = oldDisk
 	wiped.Start()

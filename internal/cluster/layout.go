@@ -9,7 +9,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica"
 )
 
-// NodeID names one data directory for life.
+// NodeID names a data directory, and each empty one that takes its seat (seat.go).
 type NodeID = rpc.NodeID
 
 // member is one node's row in the layout.
@@ -28,7 +28,7 @@ type member struct {
 	Dead bool `json:"dead,omitempty"`
 	// Expected adds that it went with its whole zone, so that its replicas are not rebuilt elsewhere.
 	Expected bool `json:"expected,omitempty"`
-	// Outlived is set for good before any group of two goes on without the node (pairs.go).
+	// Outlived is set by programs of version 6 only. The checksum of the node's file covers it.
 	Outlived bool `json:"outlived,omitempty"`
 }
 

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -22,33 +21,6 @@ func (s *store) putInTime(node int) error {
 	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Second)
 	defer cancel()
 	return s.put(ctx, node)
-}
-
-func TestAShardThatIsBeingRebuiltOutlivesASecondFault(t *testing.T) {
-	t.Parallel()
-	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 1})
-	s.write(0, 10)
-	empty := s.Nodes[2]
-	empty.Wipe()
-	empty.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 900 << 20, TotalBytes: 1 << 40}) // This holds up its copy.
-	empty.Start()
-	s.Await("two voters", func(status cluster.Status) bool { return len(status.Shards[0].Voters) == 2 })
-	s.Nodes[1].Kill()
-	empty.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
-	err := s.putInTime(0)
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
-}
-
-func TestARestartJustAfterAnotherNodesLossNeedsNoOperator(t *testing.T) {
-	t.Parallel()
-	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 1})
-	s.write(0, 10)
-	s.Nodes[2].Kill()
-	s.Nodes[1].Kill()
-	s.Nodes[1].Start()
-	s.awaitProblem("does not vote until it hears from " + s.Nodes[2].Addr)
-	err := s.putInTime(0)
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 }
 
 func TestALoneNodeServesWhileItsFuturePeersAreAbsent(t *testing.T) {

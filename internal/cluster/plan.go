@@ -22,7 +22,7 @@ type planner struct {
 // plan returns the next placement. Repairs come before drains, those before zones, and those before
 // balance, since all share each node's allowance of incoming replicas.
 // Only a group with a leader is touched: nobody could act for the others, and
-// their old replicas may be the only ones. The exception is in pairs.go.
+// their old replicas may be the only ones.
 func (p *picture) plan() [][]NodeID {
 	pl := planner{picture: p, zones: p.zoning(), place: p.clone().Place, load: map[NodeID]int{}, incoming: map[NodeID]int{}}
 	for _, m := range p.Nodes {
@@ -38,7 +38,6 @@ func (p *picture) plan() [][]NodeID {
 			}
 		}
 	}
-	pl.giveUpLost()
 	for _, pass := range []func(slot int){pl.callOff, pl.repair, pl.makeRoom, pl.drain, pl.spread, pl.balance} {
 		for slot := p.metaSlot(); slot >= 0; slot-- {
 			if p.groups[slot] != nil {
@@ -55,9 +54,14 @@ func (pl *planner) count(slot int, id NodeID, n int) {
 	}
 }
 
+// lost reports whether a node is silent, and the operator has asked to remove it, or another member has its address.
+func (p *picture) lost(id NodeID) bool {
+	m := p.member(id)
+	return m != nil && p.reports[id] == nil && (m.Leaving || m.Dead && m.Addr == "")
+}
+
 // callOff ends the moves to a node that is dead, or down and being removed, which would keep their groups from
-// ever being calm. The replica that it was to replace stays. So does one that may have to outlive a dead voter
-// (pairs.go), although the group's leader has yet to step down.
+// ever being calm. The replica that it was to replace stays.
 func (pl *planner) callOff(slot int) {
 	g := pl.groups[slot]
 	for _, id := range slices.Clone(pl.place[slot]) {

@@ -164,13 +164,6 @@ func (m *model) step(g *ledGroup) {
 	}
 	m.refresh(g)
 	before, s := m.good(g), nextStep(m.layout, g)
-	if s.kind == stepDemote && m.layout.withOneVoterAZone(g) != g {
-		require.Equal(m.t, m.layout.metaSlot(), g.Slot)
-		if !m.down[s.node] {
-			require.Positive(m.t, m.layout.zoning().neighbours(s.node, g.Voters, 0), "step %+v left a zone without a voter", s)
-			before-- // It keeps its copy of the layout.
-		}
-	}
 	switch s.kind {
 	case stepAdd:
 		g.Learners, m.held[s.node][g.Slot] = append(slices.Clone(g.Learners), s.node), false
@@ -327,38 +320,6 @@ func TestShardsLeaveFullDisksUntilTheyCanCommit(t *testing.T) {
 	for _, g := range m.groups[:8] {
 		require.False(t, slices.Contains(g.Voters, 1) && slices.Contains(g.Voters, 2), "shard %d", g.Slot)
 	}
-}
-
-// stranded is node 1's move to node 3 in a group of two, just after node 2's disk was replaced.
-func stranded(t *testing.T) *picture {
-	m := newModel(t, 1, 3, 1, 2)
-	m.layout.Place[0] = []NodeID{3, 2}
-	m.join("n2:1")
-	m.down[2] = true
-	p := m.picture()
-	p.groups[0], p.reports[1].Pairs = nil, []pair{{Other: 2}}
-	return p
-}
-
-func (p *picture) revised() *picture {
-	ctl := &controller{c: New(Config{Logger: slog.New(slog.DiscardHandler)}), nodes: map[NodeID]*history{}}
-	ctl.record(p, time.Now())
-	for range 2 {
-		next := p.clone()
-		ctl.revise(next, p, time.Now())
-		p.layout = next
-	}
-	return p
-}
-
-func TestASurvivorThatWasBeingMovedAwayGoesOn(t *testing.T) {
-	p := stranded(t)
-	require.Empty(t, p.survivals(1), "the layout has not agreed yet")
-	require.Equal(t, []pair{{Other: 2, Heir: 3}}, p.revised().survivals(1))
-
-	p = stranded(t)
-	p.member(1).Outlived = true
-	require.Empty(t, p.revised().survivals(1), "the group may have gone on without it before")
 }
 
 // A node leaves a shard's place when its move begins, and is still the only voter.

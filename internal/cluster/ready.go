@@ -94,7 +94,7 @@ func (c *Cluster) startedWith() (slots []int) {
 	return slots
 }
 
-// outOfTouch reports whether the node has been cut off for so long that it may have lost its votes.
+// outOfTouch reports whether the node has been cut off for so long that it is far behind, or may have lost its votes.
 func (c *Cluster) outOfTouch() bool {
 	away := replica.AwayTicks * cmp.Or(c.cfg.Tick, replica.DefaultTick) * 9 / 10
 	return c.inTouch.Load() != nil && c.Size() > 1 && !within(&c.inTouch, min(away, c.cfg.DeadAfter))
@@ -136,9 +136,7 @@ func (c *Cluster) restored(slot int) bool {
 	v := c.view.Load()
 	votes := func() bool {
 		s, _ := c.host.Status(v.group(slot))
-		// While others are away, the membership group may do without this vote on purpose.
-		spare := slot == v.metaSlot() && v.held[slot] && slices.ContainsFunc(s.Learners, func(node uint64) bool { return !c.host.Live(node) })
-		return s.Trusted && !s.Changing && (spare || slices.Contains(s.Voters, uint64(c.id)))
+		return s.Trusted && !s.Changing && slices.Contains(s.Voters, uint64(c.id))
 	}
 	if _, here := c.host.Status(v.group(slot)); !here {
 		return !v.held[slot] || slot == v.metaSlot()

@@ -20,7 +20,7 @@ func TestReadyMeansThatAnotherNodeCanBeLost(t *testing.T) {
 	s := startStore(t, clustertest.Options{Nodes: 3})
 	s.write(0, 10)
 	restarted, next := s.Nodes[1], s.Nodes[2]
-	restarted.Stop()
+	restarted.CutPower()
 	next.Kill()
 	restarted.Start()
 	s.Await("it to name the node that it waits for", func(cluster.Status) bool {

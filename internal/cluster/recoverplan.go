@@ -60,7 +60,7 @@ func (c *Cluster) planRecovery(ctx context.Context, lost []string) (*RecoveryPla
 	var unnamed []string
 	for _, m := range p.Nodes {
 		switch named := slices.Contains(lost, m.name()) || slices.Contains(lost, m.ID.String()); {
-		case p.reports[m.ID] != nil && named:
+		case p.reports[m.ID] != nil && named && !p.reports[m.ID].Blank:
 			return nil, fmt.Errorf("%w: %s is up; if that is a new node in a lost one's place, leave it out, as the lost one needs no naming", ErrRefused, m.name())
 		case p.reports[m.ID] != nil || slices.Contains(p.Removed, m.ID):
 		case named || m.Addr == "":
@@ -167,7 +167,7 @@ func (plan *RecoveryPlan) chooseForks() error {
 		// An old copy names voters that have since given the group away, as its own node has.
 		canVote := func(id NodeID) bool {
 			s, held := all[id]
-			return p.reports[id] != nil && slices.Contains(p.Place[slot], id) || held && s.Trusted
+			return p.reports[id] != nil && slices.Contains(p.Place[slot], id) && !(s.Blank && (s.Forgotten || len(s.WaitingFor) > 0)) || held && s.Trusted
 		}
 		g, holder := p.groups[slot], all.best()
 		switch best := all[holder]; {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -27,6 +26,9 @@ func (c *Cluster) rejoin(ctx context.Context) (witnesses []uint64, err error) {
 		return nil, nil
 	}
 	c.readPledge()
+	if me := c.view.Load().member(c.id); me != nil && me.Addr != c.addr {
+		c.host.NoteMoved()
+	}
 	if len(c.view.Load().Nodes) == 1 {
 		syncx.Sleep(ctx, claimWait)
 	}
@@ -75,7 +77,6 @@ func (c *Cluster) stayInTouch() {
 	var logged time.Time
 	for c.pool != nil {
 		v := c.view.Load()
-		c.host.TellFullCores(v.active() >= version.Sixth)
 		me := v.member(c.id)
 		misplaced := me == nil || me.Addr != c.addr
 		if misplaced || c.mayHaveGrown() || !within(&c.briefed, lonelyAfter) {

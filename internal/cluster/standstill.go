@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// standstillLimit outlasts a restart, and the wait before an absent node loses its votes.
+// standstillLimit outlasts a restart.
 const standstillLimit = 20 * time.Second
 
 // standstill tells when a drain or a removal has stopped getting on, whatever the cause.

@@ -128,7 +128,7 @@ func (p *picture) status() Status {
 	if leaderless > 0 {
 		problem("%d of %d shards have no leader", leaderless, p.Shards)
 	}
-	s.Problems = slices.Concat(s.Problems, p.missedProblems(), p.recoveryProblems())
+	s.Problems = slices.Concat(s.Problems, p.waitProblems(), p.recoveryProblems())
 	if short > 0 {
 		problem("%d of %d shards have fewer than %d live copies", short, p.Shards, min(p.Replicas, staying))
 	}
@@ -164,9 +164,6 @@ func (p *picture) status() Status {
 			}
 			if r.Health.DiskFull {
 				problem("%s has a full disk", n.Name)
-			}
-			if awaited := slices.DeleteFunc(slices.Clone(r.Awaited), p.up); len(awaited) > 0 && slices.Contains(p.groups, nil) {
-				problem("%s has restarted, and does not vote until it hears from %s, or is told to trust its disk", n.Name, strings.Join(p.names(awaited...), ", "))
 			}
 		} else if err := p.errs[m.ID]; err != nil {
 			n.Error = err.Error()

@@ -15,12 +15,13 @@ const surveyTimeout = 1500 * time.Millisecond
 
 // ownMethods are the calls that this package makes to itself on other nodes.
 type ownMethods struct {
-	survey   *rpc.NodeMethod[*briefing, *report]
-	order    *rpc.NodeMethod[order, struct{}]
-	trust    *rpc.NodeMethod[struct{}, bool]
-	change   *rpc.Method[change, *layout]
-	keep     *rpc.NodeMethod[*layout, struct{}]
-	replicas *rpc.NodeMethod[struct{}, []replica.Status]
+	survey    *rpc.NodeMethod[*briefing, *report]
+	order     *rpc.NodeMethod[order, struct{}]
+	trust     *rpc.NodeMethod[struct{}, bool]
+	noteTrust *rpc.NodeMethod[struct{}, struct{}]
+	change    *rpc.Method[change, *layout]
+	keep      *rpc.NodeMethod[*layout, struct{}]
+	replicas  *rpc.NodeMethod[struct{}, []replica.Status]
 }
 
 func (c *Cluster) registerOwn() {
@@ -31,15 +32,18 @@ func (c *Cluster) registerOwn() {
 	c.calls.HandleStream(snapshotMethod, c.serveSnapshot)
 	c.calls.HandleStream(importMethod, c.serveImport)
 	c.own = ownMethods{
-		survey:   rpc.RegisterNode(c.calls, "cluster.survey", c.serveSurvey),
-		order:    rpc.RegisterNode(c.calls, "cluster.order", c.serveOrder),
-		trust:    rpc.RegisterNode(c.calls, "cluster.trust", c.serveTrust),
-		change:   rpc.RegisterOrder(c.calls, "cluster.change", rpc.MetaLeader, c.changeLine, c.serveChange),
-		keep:     rpc.RegisterNode(c.calls, "cluster.keep", c.keepLayout),
-		replicas: rpc.RegisterNode(c.calls, "cluster.replicas", c.serveReplicas),
+		survey:    rpc.RegisterNode(c.calls, "cluster.survey", c.serveSurvey),
+		order:     rpc.RegisterNode(c.calls, "cluster.order", c.serveOrder),
+		trust:     rpc.RegisterNode(c.calls, "cluster.trust", c.serveTrust),
+		noteTrust: rpc.RegisterNode(c.calls, "cluster.noteTrust", c.serveNoteTrust),
+		change:    rpc.RegisterOrder(c.calls, "cluster.change", rpc.MetaLeader, c.changeLine, c.serveChange),
+		keep:      rpc.RegisterNode(c.calls, "cluster.keep", c.keepLayout),
+		replicas:  rpc.RegisterNode(c.calls, "cluster.replicas", c.serveReplicas),
 	}
 	c.calls.KeepErrors(ErrRefused, context.DeadlineExceeded)
 }
+
+func nothing(NodeID) struct{} { return struct{}{} }
 
 // briefing is what the controller tells a node as it surveys it.
 type briefing struct {
@@ -72,6 +76,8 @@ type report struct {
 	Led       []ledGroup    // groups that it leads
 	Awaited   []NodeID      // nodes that its restarted replicas must hear from before they vote
 	Pairs     []pair        `cbor:",omitempty"`
+	Forgotten []int         `cbor:",omitempty"` // slots whose replicas wait since most voters may have forgotten
+	Blank     bool          `cbor:",omitempty"` // its disk has replaced a lost one, and has not caught up
 	Detoured  []NodeID      `cbor:",omitempty"` // nodes that it reaches only through another
 
 	Program   version.Range
@@ -149,7 +155,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 	v := c.view.Load()
 	r := &report{Version: v.Version, Boot: c.boot, Zone: c.cfg.Zone, Apps: c.appsAt(v.required()), Stopping: c.stopping.Load(), Fitness: c.Fitness(), Health: c.host.Health(), Space: c.host.Space(), Work: c.workload()}
 	r.Program, r.Saved, r.OldSecret = c.cfg.Versions, int(c.savedVersion.Load()), c.cfg.OldSecret != ""
-	r.Distance, r.Detoured = c.host.RoundTrip(), c.detoured(v.layout)
+	r.Distance, r.Detoured, r.Blank = c.host.RoundTrip(), c.detoured(v.layout), c.host.Blank()
 	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < hintLife {
 		r.Rival = claim.Addr
 	}
@@ -158,7 +164,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		r.Held = append(r.Held, slot)
 		if !s.Ready && v.held[slot] {
 			r.Unready++
-			if !slices.Contains(s.Voters, uint64(c.id)) {
+			if s.Blank || !slices.Contains(s.Voters, uint64(c.id)) {
 				r.Arriving++
 			}
 		}
@@ -171,7 +177,10 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 		if s.Leading {
 			r.Led = append(r.Led, c.describe(slot, s))
 		}
-		r.Pairs = append(r.Pairs, v.pairsOf(s, c.id)...)
+		r.Pairs = append(r.Pairs, v.pairsOf(s)...)
+		if s.Forgotten && c.sealing() {
+			r.Forgotten = append(r.Forgotten, slot)
+		}
 		r.Awaited = append(r.Awaited, nodeIDs(s.WaitingFor)...)
 	}
 	slices.Sort(r.Awaited)

@@ -108,7 +108,7 @@ const (
 	stepWait              // for a replica to catch up or answer
 	stepAdd               // node becomes a learner
 	stepPromote           // node becomes a voter, in place of replace if that is set
-	stepDemote            // node is away: as a learner, no restart waits for it
+	stepDemote            // node is dead: as a learner, no restart waits for it
 	stepRemove            // node leaves
 	stepTransfer          // the leader is to leave, so node leads
 )
@@ -127,7 +127,6 @@ func nextStep(l *layout, g *ledGroup) step {
 	if g.Changing || len(g.Voters) == 0 {
 		return step{kind: stepWait}
 	}
-	g = l.withOneVoterAZone(g)
 	if s := followPresence(l, g); s.kind != stepDone {
 		return s
 	}
@@ -209,21 +208,19 @@ func (l *layout) staying() (nodes int) {
 	return nodes
 }
 
-// followPresence takes a vote from a node that has gone, or gives it back.
+// followPresence takes the vote of a node that is dead, or away and being removed, or gives it back.
 //
-// A restarted replica must hear every other voter, unless the rest are a quorum without it. So where they
-// would not be, a node that is away becomes a learner, provided that those present are enough voters by
-// themselves. So three become two, but five never become three. journal/absent-votes.md has the argument and the price.
+// A start without a seal must hear every other voter. So a dead one becomes a learner, provided that those present are
+// enough voters by themselves: three become two, but five never become three. journal/sealed-starts.md has the price.
 func followPresence(l *layout, g *ledGroup) step {
 	away := func(id NodeID) bool { return slices.Contains(g.Away, id) }
 	present, fewest := len(slices.DeleteFunc(slices.Clone(g.Voters), away)), l.fewestVoters(g.Slot)
 	for _, id := range g.Voters {
-		switch dead := l.dead(id) && !slices.Contains(g.Live, id); {
-		case len(g.Voters) <= fewest:
-		case dead && !slices.Contains(l.Place[g.Slot], id):
+		switch {
+		case len(g.Voters) <= fewest || slices.Contains(g.Live, id) || !l.dead(id) && (!l.leaving(id) || !away(id)):
+		case l.dead(id) && !slices.Contains(l.Place[g.Slot], id):
 			return step{kind: stepRemove, node: id}
-		case present < fewest: // A restart would wait all the same, and any of the absent may be the first to return.
-		case dead, away(id) && !canSpareOne(present, len(g.Voters)):
+		case present >= fewest: // Otherwise any of the absent may be the first to return.
 			return step{kind: stepDemote, node: id}
 		}
 	}

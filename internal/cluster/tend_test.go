@@ -16,7 +16,7 @@ func (m *model) rounds(n int) {
 }
 
 // Nodes go away while replicas are moving, and return before they are taken for dead.
-func TestVotesLeaveANodeThatIsAwayAndReturnWithIt(t *testing.T) {
+func TestANodeThatIsAwayKeepsItsVotes(t *testing.T) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 3))
@@ -32,8 +32,7 @@ func TestVotesLeaveANodeThatIsAwayAndReturnWithIt(t *testing.T) {
 				m.rounds(30)
 				for _, g := range m.groups {
 					require.Greater(t, len(g.Voters)/2+1, replicas/2, "a write would rest on a minority of the copies: %+v", g)
-					bareMajority := replicas == 5 && m.good(g) == 3 && len(g.Voters) == 5
-					require.True(t, bareMajority || m.good(g) == len(g.Voters) || canSpareOne(m.good(g), len(g.Voters)), "a restart would wait: %+v", g)
+					require.GreaterOrEqual(t, len(g.Voters), replicas, "the return of a node would not make up for the loss of another: %+v", g)
 				}
 				clear(m.down)
 				require.True(t, m.settle().Balanced)

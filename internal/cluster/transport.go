@@ -36,7 +36,7 @@ func (c directory) Reach(to NodeID) (addr string, h peer.Header, err error) {
 }
 
 func (c *Cluster) header(to NodeID) peer.Header {
-	h := peer.Header{Versions: c.Versions(), Addr: c.addr, From: uint64(c.id), To: uint64(to)}
+	h := peer.Header{Versions: c.Versions(), Addr: c.addr, From: uint64(c.Node()), To: uint64(to)}
 	if v := c.view.Load(); v != nil {
 		h.Cluster = v.Cluster
 	}
@@ -51,7 +51,7 @@ func (c directory) Admit(ctx context.Context, h peer.Header) error {
 		return peer.Refuse(runsTooOld(h.Addr))
 	}
 	c.noteClaim(h)
-	if NodeID(h.To) != c.id {
+	if NodeID(h.To) != c.Node() {
 		return peer.Refuse(fmt.Errorf("node %v is no longer there", NodeID(h.To)))
 	}
 	if !c.running() {

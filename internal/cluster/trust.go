@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/larkfeed/atmirror/internal/replica"
@@ -46,16 +47,28 @@ func (c *Cluster) TrustDisks(ctx context.Context) (Trust, error) {
 	return t, errors.Join(errs...)
 }
 
-func (c *Cluster) serveTrust(context.Context, struct{}) (trusted bool, err error) {
+func (c *Cluster) serveTrust(ctx context.Context, _ struct{}) (trusted bool, err error) {
 	if all := c.host.Statuses(); len(all) > 0 && !slices.ContainsFunc(all, func(s replica.Status) bool { return !s.Trusted }) {
 		return false, nil
 	}
-	if c.cfg.OnTrust != nil {
-		if err := c.cfg.OnTrust(); err != nil {
-			return false, err
+	// This node may be lost as soon as its vote has done the harm, so every node in reach keeps a note of the trust.
+	witnesses := []NodeID{c.id}
+	if c.sealing() {
+		witnesses = append(witnesses, without(slices.Collect(maps.Keys(c.survey(ctx, c.view.Load().layout, noBriefing).reports)), c.id)...)
+	}
+	for i, result := range c.own.noteTrust.CallEach(ctx, witnesses, nothing) {
+		if result.Err != nil {
+			return false, fmt.Errorf("%s: %w", c.view.Load().names(witnesses[i])[0], result.Err)
 		}
 	}
 	c.strangers.Store(nil)
 	c.host.TrustDisk()
 	return true, nil
+}
+
+func (c *Cluster) serveNoteTrust(context.Context, struct{}) (_ struct{}, err error) {
+	if c.cfg.OnTrust != nil {
+		err = c.cfg.OnTrust()
+	}
+	return struct{}{}, err
 }

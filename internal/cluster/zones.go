@@ -110,30 +110,6 @@ func (p *picture) zoneOut(m member) bool {
 	return size > 1 || len(others) < p.Replicas
 }
 
-// withOneVoterAZone counts one more of the membership group's nodes as away, if only three are left and two share a zone.
-// Those two would be a quorum. Were their zone lost next, the shards' last copies could go on, but nothing could order them to.
-// Shards of five copies keep three voters all the same, so that a restart costs nothing, and then this gains nothing.
-func (l *layout) withOneVoterAZone(g *ledGroup) *ledGroup {
-	place := l.Place[g.Slot]
-	if g.Slot != l.metaSlot() || l.Replicas >= 5 || len(place) <= 3 {
-		return g
-	}
-	left := slices.DeleteFunc(slices.Clone(place), func(id NodeID) bool {
-		return l.dead(id) || slices.Contains(g.Away, id) || slices.Contains(g.Learners, id) && !slices.Contains(g.Live, id)
-	})
-	zones := l.zoning()
-	twins := slices.DeleteFunc(slices.Clone(left), func(id NodeID) bool { return zones.neighbours(id, left, 0) != 1 || id == g.Leader })
-	if len(left) != 3 || len(twins) == 0 || slices.ContainsFunc(g.Voters, func(id NodeID) bool { return !slices.Contains(left, id) }) {
-		return g
-	}
-	spare := slices.MinFunc(twins, func(a, b NodeID) int {
-		return oneIf(slices.Contains(g.Voters, a)) - oneIf(slices.Contains(g.Voters, b))
-	})
-	next := *g
-	next.Away, next.Whole, next.CaughtUp = append(slices.Clone(g.Away), spare), without(g.Whole, spare), without(g.CaughtUp, spare)
-	return &next
-}
-
 // ZoneStatus says what the loss of a zone would do now, on top of the nodes that are down already.
 type ZoneStatus struct {
 	Name  string `json:"name"`

@@ -74,7 +74,7 @@ type Config struct {
 	PeerListen, Advertise string
 	Join                  []string
 	Secret, OldSecret     string
-	Zone                  string
+	Zone, SealDir         string
 	Shards, Replicas      int
 	DeadAfter             time.Duration
 	CopyBytes, LogBytes   int64
@@ -94,7 +94,8 @@ type Config struct {
 	FitnessSlack time.Duration
 	// Clock, if set, stands in for the machine's.
 	Clock func() time.Time
-	// Versions and OnWrite are as in [machine.Machine].
+	// Memory, Versions and OnWrite are as in [machine.Machine].
+	Memory   vfs.FS
 	Versions version.Range
 	OnWrite  func(shard uint16, batch []byte)
 
@@ -249,7 +250,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 // member describes the node to its cluster.
 func (cfg *Config) member(db *pebble.DB) cluster.Config {
 	return cluster.Config{
-		Dir: cfg.Dir, FS: cfg.FS, Net: cfg.Net, DB: db, Logger: cfg.Logger,
+		Dir: cfg.Dir, FS: cfg.FS, Net: cfg.Net, SealDir: cfg.SealDir, SealFS: cfg.Memory, DB: db, Logger: cfg.Logger,
 		PeerListen: cfg.PeerListen, Advertise: cfg.Advertise, Join: cfg.Join, Secret: cfg.Secret, Zone: cfg.Zone,
 		Shards: cfg.Shards, Replicas: cfg.Replicas, DeadAfter: cfg.DeadAfter, Apps: cfg.appsAt,
 		SnapshotBytes: int(cfg.CopyBytes), LogBytes: cfg.LogBytes, FitnessSlack: cfg.FitnessSlack, OldSecret: cfg.OldSecret, Versions: cfg.Versions,

@@ -16,7 +16,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// trustFile has the time at which this disk was last trusted, as a position. The shards can be told of that only
+// trustFile has the time at which this disk or a peer's was last trusted, as a position. The shards can be told of that only
 // once they have leaders again, and the node may stop in between. So it tells them at every start until all have heard.
 // It must not after that: a shard that has been recovered since would take it for news.
 const trustFile = "trusted.json"

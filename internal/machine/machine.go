@@ -17,6 +17,8 @@ import (
 type Machine struct {
 	FS  vfs.FS
 	Net Network
+	// Memory outlasts a process, but not a loss of power.
+	Memory vfs.FS
 	// Clock tells the date, rightly or not.
 	Clock func() time.Time
 	// EntrySpacing, if set, is how long writes are gathered for one sync. A disk in memory needs little.

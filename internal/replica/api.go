@@ -79,6 +79,11 @@ type Config struct {
 	Placed func(group uint16) []uint64
 	// MayHaveGrown, if set, keeps such a replica waiting for as long as it reports true.
 	MayHaveGrown func() bool
+	// SealDir, if set, is a directory in the machine's memory, for the node's seal. SealFS stands in for the real file system there.
+	SealDir string
+	SealFS  vfs.FS
+	// Sealing, if set, reports whether every peer's program knows of seals and blank disks.
+	Sealing func() bool
 	// SameZone, if set, reports whether a node is in this one's zone. Snapshots come from there if they can.
 	SameZone func(node uint64) bool
 	// Overloaded, if set, reports whether live work is late on this node. Snapshots and backups then yield.
@@ -154,8 +159,12 @@ type Status struct {
 	Installing bool `json:"installing,omitempty"`
 	// Declining is set if the replica has lately passed on a lead that it could not use.
 	Declining bool `json:"declining,omitempty"`
-	// WaitingFor lists the nodes that a restarted replica has yet to hear from before it may vote.
+	// WaitingFor lists the nodes that a restarted replica has yet to hear from before it may vote, or whose entries it lacks while it has no leader.
 	WaitingFor []uint64 `json:"waitingFor,omitempty"`
+	// Blank is set while the replica lacks what the disk before its own had.
+	Blank bool `json:"blank,omitempty"`
+	// Forgotten is set while it waits because most voters are blank, damaged or perhaps old.
+	Forgotten bool `json:"forgotten,omitempty"`
 	// Partners lists the voters with each of which this one makes a whole set of two, old or new.
 	Partners []uint64 `json:"partners,omitempty"`
 	// Peers has every other replica's progress, on the leader only.
@@ -182,6 +191,8 @@ type Health struct {
 	DiskFull  bool   `json:"diskFull,omitempty"`
 	FreeBytes uint64 `json:"freeBytes"`
 	LogBytes  int64  `json:"logBytes"`
+	// Unsealed says why the node keeps no seal, so that its next start must hear every voter.
+	Unsealed string `json:"unsealed,omitempty"`
 	// Counters since Open.
 	SnapshotBytesIn  int64 `json:"snapshotBytesIn"`
 	SnapshotBytesOut int64 `json:"snapshotBytesOut"`

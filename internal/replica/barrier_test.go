@@ -66,25 +66,6 @@ func TestABarrierWakesNoGroupAndFailsInADeposedMinority(t *testing.T) {
 	}
 }
 
-func TestABarrierFailsOnALeaderWhosePartnerHasGoneOnAlone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		net := newNetwork(t)
-		machines := net.add(2)
-		lost, survivor := machines[0], machines[1]
-		found(t, 1, machines...)
-		net.set(0, "a", []byte("old"), lost)
-		survivor.shows(0, "a", "old")
-		lost.stopGroups(t)
-		net.isolate(lost)
-		survivor.up().wait(4 * silentTicks)
-		require.NoError(t, survivor.up().Survive(t.Context(), 0, lost.up().ID(), Heir{}))
-		net.set(0, "a", []byte("new"), survivor)
-		net.heal()
-		require.Nil(t, lost.confirmed(0))
-		require.Equal(t, []string{"new"}, survivor.confirmed(0))
-	})
-}
-
 func TestABarrierFailsOnAReplicaThatWasRemovedUnawares(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		net := newNetwork(t)

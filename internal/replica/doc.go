@@ -21,8 +21,9 @@
 // # Old disks
 //
 // Raft assumes that a node remembers what it acknowledged. A disk restored from a copy does not, and
-// looks like any other restart. So every replica starts in doubt (doubt.go). If the copy runs beside
-// its original, the peers listen to only one of the two (incarnation.go).
+// nothing on it shows that. So a replica starts in doubt (doubt.go), unless a seal in the machine's memory
+// shows its disk to be current (seal.go) and the peers agree (vouch.go). An empty disk is the oldest copy of all
+// (blank.go). If a copy runs beside its original, the peers listen to only one of the two (incarnation.go).
 //
 // # Replicas without data
 //

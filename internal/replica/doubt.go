@@ -30,9 +30,12 @@ const witnessTicks = 50
 //
 // The voters are those of the latest configuration that anyone reports: an old disk has old members.
 // Every change of voters is joint, so some old voter always knows of the new ones.
+//
+// A run that continues an earlier one (seal.go) takes over how that one's hearing ended, and hears nobody.
 type doubt struct {
 	hearing   bool
 	warned    bool        // that a quorum has forgotten
+	resumed   bool        // its term and floor are an earlier run's
 	over      bool        // it has caught up with all that it was told of
 	run       Incarnation // of this node, as the questions named it
 	nonce     uint64      // answers to questions asked before the restart are worthless
@@ -57,6 +60,23 @@ type standing struct {
 	Run     Incarnation
 	Forgot  bool // its log was damaged, and it has not caught up since
 	Commit  raftlog.Position
+
+	blank, sure bool // see blank.go; they travel as marks
+}
+
+const (
+	markBlank = 1 << iota
+	markSure
+)
+
+func (s standing) marks() (marks uint64) {
+	if s.blank {
+		marks |= markBlank
+	}
+	if s.sure {
+		marks |= markSure
+	}
+	return marks
 }
 
 func (d *doubt) begin(commit uint64, run Incarnation) {
@@ -79,6 +99,10 @@ func (h *Host) TrustDisk() {
 	h.cfg.Logger.Warn("trusting this disk without hearing every voter; if it is an old copy, acknowledged writes may be lost")
 	h.trusted.Store(true)
 }
+
+// NoteMoved says that the node has another address than its disk knows, so that it may be a copy whose original still runs.
+// One peer that knows of it is then too few, since that peer's disk may go back. Call it before Start.
+func (h *Host) NoteMoved() { h.moved.Store(true) }
 
 func (g *group) replayed() bool { return g.applying >= g.doubt.replay }
 
@@ -104,6 +128,9 @@ func (g *group) toHear() (nodes []uint64, known bool) {
 	if g.host.soleVoter(nodes) {
 		nodes = append(nodes, g.host.placed(g.id)...)
 	}
+	if len(nodes) == 2 && g.host.moved.Load() && !g.sure() {
+		nodes = append(nodes, latest.Learners...)
+	}
 	for _, node := range g.doubt.witnesses {
 		if node != g.host.id && g.host.peer(node).silence() < witnessTicks {
 			nodes = append(nodes, node)
@@ -116,6 +143,27 @@ func (g *group) toHear() (nodes []uint64, known bool) {
 func (g *group) unheard() (nodes []uint64, known bool) {
 	nodes, known = g.toHear()
 	return slices.DeleteFunc(nodes, g.heard), known
+}
+
+// awaited says what a replica without a leader waits for.
+func (g *group) awaited() (nodes []uint64, forgotten bool) {
+	d := &g.doubt
+	nodes, known := g.unheard()
+	switch {
+	case d.hearing && !known && g.blank():
+		nodes = slices.DeleteFunc(g.host.placed(g.id), func(node uint64) bool { return node == g.host.id || g.heard(node) })
+		return nodes, len(nodes) == 0
+	case d.hearing:
+		return nodes, len(nodes) == 0 && (d.warned && !g.host.trusted.Load() || g.mostlyBlank())
+	case !g.last.Before(d.floor):
+		return nil, false
+	}
+	for node, s := range d.standings {
+		if !s.Last.Before(d.floor) {
+			nodes = append(nodes, node)
+		}
+	}
+	return union(nodes), len(nodes) == 0 && g.mostlyBlank()
 }
 
 // heard reports whether a node has answered. An answer is void once another run has taken its place.
@@ -145,8 +193,13 @@ func (g *group) meet(node uint64) {
 // since have been lost, and then no candidate could ever reach it.
 func (g *group) ask() {
 	nodes, _ := g.toHear()
+	if g.host.blank.Load() {
+		nodes = append(nodes, g.host.placed(g.id)...)
+	}
 	for _, node := range union(nodes, g.doubt.contacts) {
-		g.askNode(node)
+		if node != g.host.id {
+			g.askNode(node)
+		}
 	}
 }
 
@@ -155,7 +208,7 @@ func (g *group) askNode(node uint64) {
 }
 
 func (g *group) standing() standing {
-	return standing{Term: g.hard.Term, Last: g.last, Members: g.members, Forgot: g.forgot(), Commit: g.lastCommitted()}
+	return standing{Term: g.hard.Term, Last: g.last, Members: g.members, Forgot: g.forgot(), Commit: g.lastCommitted(), blank: g.blank(), sure: g.sure()}
 }
 
 // answer tells a peer where this replica stands, even while it is in doubt itself: otherwise nodes
@@ -183,9 +236,16 @@ func (g *group) answer(question *pb.Message) {
 
 func (g *group) told(m *pb.Message) {
 	var s standing
-	if g.doubt.over || m.GetIndex() != g.doubt.nonce || cbor.Unmarshal(m.Context, &s) != nil {
+	if m.GetIndex() != g.doubt.nonce || cbor.Unmarshal(m.Context, &s) != nil {
 		return
 	}
+	if !g.doubt.hearing && g.leader == 0 && s.Members.Since > g.members.Since {
+		g.learnCommit(s.Commit) // A voter that has left may have the longest log, and refuse its vote for ever.
+	}
+	if g.doubt.over {
+		return
+	}
+	s.blank, s.sure = m.GetRejectHint()&markBlank != 0, m.GetRejectHint()&markSure != 0
 	before, _ := g.toHear()
 	if first := g.doubt.standings[m.GetFrom()]; first.Run == s.Run && (first.Vouched || !s.Vouched) {
 		if s.Vouched = first.Vouched; first.Last.Before(s.Last) {
@@ -211,11 +271,17 @@ func (g *group) resolveDoubt() {
 		g.doubt.begin(g.doubt.replay, run)
 		g.ask()
 	}
+	if heard, known := g.host.hearsayOf(g.id); known && !heard.Stale {
+		if _, granted := g.host.claim(); granted {
+			g.resume(heard)
+			return
+		}
+	}
 	// This comes first: by the time that it is false, Placed names whom to hear.
 	if grown := g.host.cfg.MayHaveGrown; grown != nil && grown() && g.host.soleVoter(g.latestMembers().allVoters()) {
 		return
 	}
-	if nodes, known := g.unheard(); !known || len(nodes) > 0 || g.quorumForgot() {
+	if nodes, known := g.unheard(); !known || len(nodes) > 0 || g.quorumForgot() || g.mostlyBlank() {
 		return
 	}
 	// Others may act on a change of members that this replica holds, and does not know to be committed.
@@ -230,14 +296,30 @@ func (g *group) resolveDoubt() {
 
 func (g *group) endHearing() {
 	d := &g.doubt
-	if !g.host.settleAs(d.run) {
+	if open, _ := g.host.claim(); open {
+		g.host.noteClaimNeedless()
+		return
+	} else if !g.host.settleAs(d.run) {
 		return
 	}
-	d.hearing, d.term, g.stale = false, g.hard.Term, true
+	d.term = g.hard.Term
 	for _, s := range d.standings {
 		d.term = max(d.term, s.Term)
 	}
 	g.setFloor()
+	g.takePart()
+}
+
+func (g *group) resume(heard hearsay) {
+	if d := &g.doubt; g.host.settleAs(d.run) {
+		d.term, d.floor, d.resumed = heard.Term, heard.Floor, true
+		g.takePart()
+	}
+}
+
+func (g *group) takePart() {
+	d := &g.doubt
+	d.hearing, g.stale, g.leaderAt = false, true, g.host.now()
 	if d.term > g.hard.Term {
 		g.step(local(pb.MsgHeartbeatResp, d.term)) // From now on Raft turns away the leaders of earlier terms.
 		g.advance()
@@ -253,17 +335,26 @@ func (g *group) endDoubt() {
 	}
 }
 
+// setFloor also puts the outcome of the hearing in the seal.
 func (g *group) setFloor() {
-	g.doubt.floor = raftlog.Position{}
+	d := &g.doubt
+	var floor raftlog.Position
 	voters := g.latestMembers().allVoters()
-	for node, s := range g.doubt.standings {
+	for node, s := range d.standings {
 		if !slices.Contains(voters, node) && s.Commit.Before(s.Last) {
 			s.Last = s.Commit
 		}
-		if g.doubt.floor.Before(s.Last) && !g.excused(node) {
-			g.doubt.floor = s.Last
+		if floor.Before(s.Last) && !g.excused(node) {
+			floor = s.Last
 		}
 	}
+	if unheard, known := g.unheard(); d.resumed && (!known || len(unheard) > 0 || d.floor.Before(floor)) {
+		return // Only all the answers together can lower an earlier run's floor.
+	} else if floor.Before(d.floor) && g.mostlyBlank() {
+		return // The entries were lost with a disk, and may have been committed.
+	}
+	d.floor = floor
+	g.host.noteHearsay(g.id, hearsay{Term: d.term, Floor: floor, Sure: g.sure()})
 }
 
 // checkHeartbeat keeps Raft from believing a commit index that rests on entries this replica has

@@ -3,7 +3,9 @@ package replica
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -150,4 +152,43 @@ func TestLeaderVouches(t *testing.T) {
 	crash(killed, machines[3], machines[4])
 	machines[3].start()
 	machines[3].shows(0, "a", "1")
+}
+
+// Its partner may since have committed with the third voter alone, and then been rolled back.
+func TestAVoterThatIsSlowToApplyAPromotionDoesNotHideTheNewVoter(t *testing.T) {
+	synctest.Test(t, promoteBesideASlowVoter) // On the real clock, a stall could make that voter the leader.
+}
+
+func promoteBesideASlowVoter(t *testing.T) {
+	net := newNetwork(t)
+	machines := net.add(2)
+	first, third := machines[0], machines[1]
+	var stuck atomic.Bool
+	net.configure = func(cfg *Config) {
+		cfg.OnWrite = func(uint16, []byte) {
+			if stuck.Load() {
+				<-t.Context().Done()
+			}
+		}
+	}
+	slow := net.add(1)[0]
+	net.configure = func(*Config) {}
+	found(t, 1, first, slow)
+	net.onLeader(0, addLearner(third))
+	net.onLeader(0, transferTo(first))
+	net.set(0, "a", []byte("old"))
+	third.shows(0, "a", "old")
+	old := first.disk(killed)
+
+	slow.shows(0, "a", "old")
+	stuck.Store(true)
+	net.set(0, "ballast", make([]byte, applyingBytes+1), first)
+	net.onLeader(0, func(ctx context.Context, n *node) error { return n.Promote(ctx, 0, third.up().ID(), 0) })
+	net.isolate(slow)
+	net.set(0, "a", []byte("new"), first, third)
+	crash(killed, first, third)
+	net.heal()
+	first.fs = old
+	first.start().wait(5 * silentTicks)
+	require.NotEmpty(t, first.status(0).WaitingFor)
 }

@@ -117,6 +117,11 @@ func (g *group) tickFollower(now int64) {
 	if g.last.Before(g.doubt.floor) && now%offerTicks == 0 {
 		g.setFloor()
 		g.ask()
+	} else if g.members.joint() && now%idleTicks == 0 {
+		g.ask()
+	}
+	if !g.hollow && g.copiesUnled() {
+		g.hollowOut()
 	}
 }
 

@@ -76,27 +76,13 @@ var absenceStories = []struct {
 		time.Sleep(40 * testTick)
 	}},
 	{"a second disk is lost", func(a absence) {
-		lost := a.second.up().ID()
-		crash(killed, a.second)
-		a.second.fs = memdisk.New()
+		a.second.wipe()
 		a.boot(a.second)
-		a.copies[a.second] = a.second.disk(killed)
-		heir := a.second
 		if a.rng.IntN(2) == 0 {
-			heir = a.away
 			a.bringBack()
 		}
-		for group := range uint16(faultGroups) {
-			a.eventually("the survivor goes on", func() bool { return a.first.up().Survive(context.Background(), group, lost, heir.asHeir(group)) == nil })
-		}
 		a.awaitWrites()
-		a.giveVoteTo(a.second)
 	}},
-}
-
-func (m *machine) asHeir(group uint16) Heir {
-	s := m.status(group)
-	return Heir{Node: m.up().ID(), Term: s.Term, Commit: s.Commit, Last: s.Last}
 }
 
 // isolateOnly cuts one machine off, and joins the others in the same moment.

@@ -1,14 +1,13 @@
 package replica
 
 import (
-	"context"
 	"fmt"
 	"testing"
 
 	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
-// TestFullAndLostDisks makes the checks of TestFaults while disks fill, and while groups of two lose a voter for good.
+// TestFullAndLostDisks makes the checks of TestFaults while disks fill, and while groups of two lose a disk.
 func TestFullAndLostDisks(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(max(2, *seeds/2)); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -27,18 +26,15 @@ func TestFullAndLostDisks(t *testing.T) {
 				}
 				tr.dwell()
 				m := tr.pick()
-				id := m.up().ID()
-				crash(tr.crashKind(), m)
 				if tr.replicas == 2 {
-					m.fs = memdisk.New()
+					m.wipe()
+				} else {
+					crash(tr.crashKind(), m)
 				}
 				tr.boot(m)
 				tr.dwell()
 				for _, m := range tr.machines {
 					setFree(m, 1<<40)
-				}
-				if tr.replicas == 2 {
-					tr.replaceInPairs(id, m)
 				}
 			}
 			tr.settle()
@@ -47,13 +43,5 @@ func TestFullAndLostDisks(t *testing.T) {
 				tr.readWhole(group)
 			}
 		})
-	}
-}
-
-func (tr *trial) replaceInPairs(lost uint64, with *machine) {
-	survivor := others(tr.machines, with)[0]
-	for group := range uint16(faultGroups) {
-		tr.eventually("the survivor goes on", func() bool { return survivor.up().Survive(context.Background(), group, lost, Heir{}) == nil })
-		tr.move(group, lost, with)
 	}
 }

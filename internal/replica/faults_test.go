@@ -323,7 +323,7 @@ var faults = []struct {
 		tr.boot(original)
 		tr.settle()
 	}},
-	{"empty disk", func(tr *trial) {
+	{"an empty disk joins", func(tr *trial) {
 		tr.settle()
 		m := tr.pick()
 		old := m.up().ID()
@@ -336,6 +336,51 @@ var faults = []struct {
 				tr.move(group, old, m)
 			}
 		}
+		tr.settle()
+	}},
+	{"an empty disk takes a seat", func(tr *trial) {
+		tr.settle()
+		m := tr.pick()
+		m.wipe()
+		tr.boot(m)
+		tr.dwell()
+		tr.settle()
+	}},
+	{"a restart and a wipe overlap", func(tr *trial) {
+		tr.settle()
+		wiped := tr.pick()
+		restarted := others(tr.machines, wiped)[tr.rng.IntN(len(tr.machines)-1)]
+		wiped.wipe()
+		for range 1 + tr.rng.IntN(3) {
+			crash(killed, restarted)
+			tr.boot(restarted)
+			time.Sleep(time.Duration(tr.rng.IntN(3)) * testTick)
+		}
+		tr.boot(wiped)
+		tr.settle()
+	}},
+	{"a machine goes back with its seal", func(tr *trial) {
+		tr.settle()
+		group := tr.group()
+		leader, _ := tr.leader(group)
+		rest := others(tr.voters(leader.status(group)), leader)
+		m := rest[0]
+		for _, stale := range rest[1 : 1+tr.replicas/2] {
+			tr.isolate(stale)
+		}
+		tr.dwell()
+		crash(killed, m)
+		disk, memory := m.disk(killed), m.remembered()
+		tr.boot(m)
+		tr.dwell()
+		crash(killed, m)
+		tr.heal()
+		for _, witness := range append(rest[1+tr.replicas/2:], leader) {
+			tr.isolate(witness)
+		}
+		m.fs, m.memory = disk, memory
+		tr.boot(m)
+		time.Sleep(40 * testTick)
 		tr.settle()
 	}},
 	{"move a replica", func(tr *trial) {
@@ -364,7 +409,7 @@ func TestFaults(t *testing.T) {
 
 func newTrial(t *testing.T, seed uint64) *trial {
 	tr := &trial{network: newNetwork(t), rng: rand.New(rand.NewPCG(seed, 0)), copies: map[*machine]*memdisk.Disk{}}
-	tr.onLead = tr.write
+	tr.onLead, tr.seals = tr.write, true
 	tr.refuses.Store(seed%2 == 0)
 	for g := range tr.histories {
 		tr.histories[g] = &history{t: t, links: map[int]string{}}

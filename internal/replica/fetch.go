@@ -55,12 +55,13 @@ func (g *group) hollowOut() {
 
 func (g *group) beginFetch() {
 	h := g.host
-	if !g.hollow || g.fetch != nil || g.leader == 0 || g.diskFull() {
+	if !g.hollow || g.fetch != nil || g.leader == 0 && !g.copiesUnled() || g.diskFull() {
 		return
 	}
-	sources, atLeast, members := g.sources(), max(g.hard.Commit, g.members.Since), g.members
+	sources := g.sources()
+	want := wanted{sources, max(g.hard.Commit, g.members.Since), g.members, g.latestMembers(), g.leader == 0}
 	g.runFetch(func() (installed bool) {
-		err := g.pull(sources, atLeast, members)
+		err := g.pull(want)
 		if err == nil {
 			g.fetchFailures = 0
 			return true
@@ -79,7 +80,10 @@ func (g *group) beginFetch() {
 // there are any. The leader has most to do, and comes last. After a failure only it is asked, since a damaged one is replaced.
 func (g *group) sources() []uint64 {
 	h := g.host
-	if g.fetchFailures > 0 {
+	if g.leader == 0 {
+		donors := g.donors()
+		return donors[g.fetchFailures%len(donors):][:1]
+	} else if g.fetchFailures > 0 {
 		return []uint64{g.leader}
 	}
 	all := append(slices.DeleteFunc(g.latestMembers().allVoters(), func(node uint64) bool {
@@ -106,9 +110,17 @@ func (g *group) runFetch(work func() (installed bool)) {
 	}()
 }
 
-// pull installs a snapshot taken at entry atLeast or later, and returns once it is on disk.
-func (g *group) pull(sources []uint64, atLeast uint64, members members) error {
-	h, db := g.host, g.host.cfg.DB
+// wanted describes the snapshot that a replica needs.
+type wanted struct {
+	sources     []uint64
+	atLeast     uint64 // the earliest entry at which it may have been taken
+	own, latest members
+	unled       bool
+}
+
+// pull installs a snapshot, and returns once it is on disk.
+func (g *group) pull(want wanted) error {
+	h, db, sources, atLeast, members := g.host, g.host.cfg.DB, want.sources, want.atLeast, want.latest
 	var progress fetchProgress
 	if err := readKey(db, ownKey(g.id, keyProgress), &progress); err != nil {
 		return err
@@ -125,6 +137,7 @@ func (g *group) pull(sources []uint64, atLeast uint64, members members) error {
 	if !resumes {
 		progress = fetchProgress{Source: turn.source, fetchRequest: fetchRequest{Group: g.id}}
 	}
+	progress.Unled = want.unled
 	ctx, cancel := context.WithCancel(g.ctx)
 	defer cancel()
 	fed := g.watch(ctx, cancel, progress.Source)
@@ -144,7 +157,7 @@ func (g *group) pull(sources []uint64, atLeast uint64, members members) error {
 		return err
 	}
 	if dump.Session != progress.Session {
-		h.wipe(g.id, applied{Condition: hollow, Members: members})
+		h.wipe(g.id, applied{Condition: hollow, Members: want.own})
 	}
 	progress.Session = dump.Session
 	g.need.Store(&need{dump.State.Index, dump.State.Members.allVoters()})

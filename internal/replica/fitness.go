@@ -14,7 +14,6 @@ type fitnessGauge struct {
 	last  atomic.Pointer[judged]
 	judge fitness.Judge // belongs to checkFitness
 
-	tellsCores atomic.Bool
 }
 
 type judged struct {
@@ -24,9 +23,6 @@ type judged struct {
 
 // Fitness is this node's verdict on itself, as of the last tick. It is cheap.
 func (h *Host) Fitness() fitness.Verdict { return h.fitness.last.Load().verdict }
-
-// TellFullCores sets whether peers are told when this node's cores are full.
-func (h *Host) TellFullCores(tell bool) { h.fitness.tellsCores.Store(tell) }
 
 func (h *Host) uptime() time.Duration { return time.Since(h.opened) }
 
@@ -55,7 +51,7 @@ func (h *Host) checkFitness(cpu time.Duration) {
 	peers := h.timeLinks(&own)
 	next := new(judged)
 	next.verdict, next.told = f.judge.Step(time.Now(), own, coresFull, peers)
-	h.setFlags(flagCoresFull, coresFull && f.tellsCores.Load())
+	h.setFlags(flagCoresFull, coresFull)
 	h.setFlags(flagUnfit, next.verdict.Unfit != "")
 	switch was, now := f.last.Swap(next).verdict, next.verdict; {
 	case now.Unfit != was.Unfit && now.Unfit != "":

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -32,6 +33,7 @@ func (h *Host) openLog() error {
 	opts := raftlog.Options{
 		FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: min(maxSegmentBytes, cfg.LogBytes/16), MaxEntries: int(cfg.LogBytes / logBytesPerEntry),
 		Pause: h.pause(), OnDamage: h.onLogDamage, StaleExtent: cfg.Format1,
+		OnSync: func(count uint64) { h.countInSeal(&h.seal.syncs, sealSyncsAt, count) },
 	}
 	if err := readKey(cfg.DB, ownKey(MetaGroup, keyExtent), &opts.HasExtent); err != nil {
 		return err
@@ -58,6 +60,7 @@ func (h *Host) onLogDamage(damage error) error {
 	}
 	h.cfg.Logger.Error("part of the Raft log is lost; this node gets it back from its peers, and does not vote until then. Check its disk", "err", damage)
 	h.forgot.Store(true)
+	h.Pin(h.id, Incarnation{Rank: h.Incarnation(h.id).Rank + 1}) // That breaks its seal.
 	return WriteJSON(h.cfg.FS, h.cfg.Dir, forgotFile, damage.Error())
 }
 
@@ -123,18 +126,25 @@ func (h *Host) adoptStoredGroups() error {
 	return nil
 }
 
-// checkCopies tells the log whether it is some group's only one, and notes when damage has healed.
+// checkCopies tells the log whether it is some group's only one, and notes when all replicas have caught up.
 func (h *Host) checkCopies() {
 	statuses := h.Statuses()
 	h.log.SetBackedUp(len(statuses) > 0 && !slices.ContainsFunc(statuses, func(s Status) bool { return h.soleVoter(s.Voters) }))
-	if !h.forgot.Load() || len(statuses) == 0 || slices.ContainsFunc(statuses, func(s Status) bool { return !s.Trusted }) {
+	if len(statuses) == 0 || slices.ContainsFunc(statuses, func(s Status) bool { return !s.Trusted }) {
 		return
 	}
-	if err := h.cfg.FS.Remove(h.cfg.FS.PathJoin(h.cfg.Dir, forgotFile)); err != nil {
-		h.cfg.Logger.Warn("cannot remove the note of damage", "err", err)
+	h.healed(&h.forgot, forgotFile, "the damage to the Raft log has healed")
+	h.healed(&h.blank, blankFile, "this node has all that the disk before it had")
+}
+
+func (h *Host) healed(flag *atomic.Bool, file, news string) {
+	if !flag.Swap(false) {
+		return
 	}
-	h.forgot.Store(false)
-	h.cfg.Logger.Info("the damage to the Raft log has healed")
+	if err := h.cfg.FS.Remove(h.cfg.FS.PathJoin(h.cfg.Dir, file)); err != nil {
+		h.cfg.Logger.Warn("cannot remove a note that no longer holds", "err", err)
+	}
+	h.cfg.Logger.Info(news)
 }
 
 func (g *group) forgot() bool { return g.host.forgot.Load() && !g.doubt.over }

@@ -34,6 +34,8 @@ type network struct {
 	configure func(*Config)
 	options   func() *pebble.Options
 	onLead    func(n *node, group uint16, l *Lead)
+	// seals, if set before any machine starts, has them keep seals. Otherwise each start is like one after a loss of power.
+	seals bool
 
 	mu       sync.Mutex
 	machines []*machine
@@ -46,15 +48,18 @@ type network struct {
 	// sending, if set before any machine starts, sees each batch on its way out, and may hold it up.
 	sending func(to *machine, lane Lane, batch []byte)
 
+	groups  []uint16 // that were founded
 	closing sync.WaitGroup
 }
 
 // machine is a disk, and the node that runs on it now.
 type machine struct {
-	net  *network
-	fs   vfs.FS
-	dir  string
-	node atomic.Pointer[node]
+	net    *network
+	fs     vfs.FS
+	dir    string
+	memory *memdisk.Disk
+	seat   uint64 // the id that its next start takes, on an empty disk
+	node   atomic.Pointer[node]
 }
 
 // node is one run of a Host.
@@ -98,7 +103,7 @@ func (net *network) all() []*machine {
 }
 
 func (net *network) addOn(fs vfs.FS, dir string) *machine {
-	m := &machine{net: net, fs: fs, dir: dir}
+	m := &machine{net: net, fs: fs, dir: dir, memory: memdisk.New()}
 	net.mu.Lock()
 	net.machines = append(net.machines, m)
 	net.mu.Unlock()
@@ -123,6 +128,7 @@ func found(t testing.TB, groups int, machines ...*machine) {
 		voters = append(voters, m.up().ID())
 	}
 	for g := range uint16(groups) {
+		machines[0].net.groups = append(machines[0].net.groups, g)
 		for _, m := range machines {
 			if err := m.up().Create(g, voters); !errors.Is(err, ErrExists) {
 				require.NoError(t, err)
@@ -151,6 +157,10 @@ func (m *machine) open() (*node, error) {
 	}
 	n := &node{machine: m, db: db}
 	cfg := Config{Dir: m.dir + "/log", FS: m.fs, DB: db, Transport: n, Logger: logger, Tick: testTick, LogBytes: 1 << 20}
+	cfg.Sealing = func() bool { return true }
+	if m.net.seals {
+		cfg.SealDir, cfg.SealFS = "/", m.memory
+	}
 	if m.net.onLead != nil {
 		cfg.OnLead = func(group uint16, l *Lead) { m.net.onLead(n, group, l) }
 	}
@@ -164,6 +174,18 @@ func (m *machine) open() (*node, error) {
 func (m *machine) start(witnesses ...uint64) *node {
 	n, err := m.open()
 	require.NoError(m.net.t, err)
+	if m.seat != 0 {
+		require.NoError(m.net.t, n.Replace(m.seat))
+		m.seat = 0
+	}
+	if n.Blank() {
+		require.NoError(m.net.t, n.Expect(m.net.groups))
+		for _, other := range m.net.all() {
+			if peer := other.up(); peer != nil {
+				witnesses = append(witnesses, peer.ID())
+			}
+		}
+	}
 	m.node.Store(n)
 	n.Start(witnesses...)
 	return n
@@ -211,10 +233,24 @@ func crash(unsynced int, machines ...*machine) {
 	}
 	for _, m := range machines {
 		if n := m.node.Swap(nil); n != nil {
+			if m.memory = m.remembered(); unsynced != killed {
+				m.memory = memdisk.New()
+			}
 			m.fs = m.disk(unsynced)
 			m.net.closing.Go(n.close)
 		}
 	}
+}
+
+func (m *machine) remembered() *memdisk.Disk {
+	return m.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: killed, RNG: m.net.luck})
+}
+
+// wipe kills a node, and leaves an empty disk that is to take its id.
+func (m *machine) wipe() {
+	m.seat = m.up().ID()
+	crash(killed, m)
+	m.fs = memdisk.New()
 }
 
 // freeze stops the node's groups and holds its traffic, until thaw is called.

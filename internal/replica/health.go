@@ -50,6 +50,9 @@ func (h *Host) Health() (health Health) {
 	health.LogBytes, health.Leads = h.log.Bytes(), h.gauges.leads.Load()
 	health.SnapshotBytesIn, health.SnapshotBytesOut = h.snapshots.bytesIn.Load(), h.snapshots.bytesOut.Load()
 	health.Snapshots = h.snapshots.installed.Load()
+	if err := h.whyUnsealed(); err != nil {
+		health.Unsealed = err.Error()
+	}
 	return health
 }
 

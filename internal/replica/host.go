@@ -49,6 +49,8 @@ type Host struct {
 	awayChanged syncx.Broadcast
 	trusted     atomic.Bool // TrustDisk was called
 	forgot      atomic.Bool // the log was damaged, and some replica has not caught up since
+	blank       atomic.Bool // see Blank
+	moved       atomic.Bool // see NoteMoved
 
 	groups  sync.Map // uint16 to *group
 	peers   sync.Map // uint64 to *peer
@@ -58,6 +60,7 @@ type Host struct {
 
 	probed    syncx.Broadcast // fires when a probe is answered, and at every tick
 	roster    roster
+	seal      seal
 	gauges    gauges
 	fitness   fitnessGauge
 	snapshots snapshots
@@ -84,7 +87,7 @@ func Open(cfg Config) (_ *Host, err error) {
 	cfg.Tick = cmp.Or(cfg.Tick, DefaultTick)
 	cfg.LogBytes = cmp.Or(cfg.LogBytes, DefaultLogBytes)
 	cfg.SnapshotBytes = cmp.Or(cfg.SnapshotBytes, DefaultSnapshotBytes)
-	h := &Host{cfg: cfg, boot: rand.Uint64() | 1, opened: time.Now()}
+	h := &Host{cfg: cfg, boot: rand.Uint64()>>1 | 1, opened: time.Now()}
 	h.fitness.judge.Slack = cfg.FitnessSlack
 	h.fitness.last.Store(&judged{told: fitness.NoWork()})
 	h.snapshots.init(cfg)
@@ -100,6 +103,7 @@ func Open(cfg Config) (_ *Host, err error) {
 		if h.log != nil {
 			h.log.Close()
 		}
+		h.closeSeal()
 		h.lock.Close()
 		return nil, err
 	}
@@ -107,12 +111,15 @@ func Open(cfg Config) (_ *Host, err error) {
 }
 
 func (h *Host) load() error {
+	if err := h.readBlank(); err != nil {
+		return err
+	}
 	id, unclaimed, err := loadIdentity(h.cfg)
 	if err != nil {
 		return err
 	}
 	h.id, h.cluster = id.Node, id.Cluster
-	if err := h.loadRoster(); err != nil {
+	if err := h.loadRoster(unclaimed); err != nil {
 		return err
 	}
 	if err := h.openLog(); err != nil {
@@ -140,6 +147,8 @@ func (h *Host) Start(witnesses ...uint64) {
 		h.workers.Go(h.saveRoster)
 		h.workers.Go(func() { h.every(1, h.tick) })
 		h.workers.Go(func() { h.every(1, h.ping) })
+		h.introduce()
+		h.workers.Go(func() { h.every(1, h.introduce) })
 		h.workers.Go(func() { h.every(1, h.checkHealth) })
 		h.workers.Go(h.watchFitness)
 		h.workers.Go(func() { h.every(5, h.tidy) })
@@ -154,6 +163,7 @@ func (h *Host) startGroups(witnesses []uint64) bool {
 	if h.started.Swap(true) {
 		return false
 	}
+	h.editSeal(func(*seal) { h.openSeal() })
 	h.checkHealth()
 	for _, g := range h.allGroups() {
 		g.doubt.witnesses = slices.Clone(witnesses)
@@ -171,6 +181,7 @@ func (h *Host) Close() (err error) {
 		defer h.adminMu.Unlock()
 		h.snapshots.expire(math.MaxInt64)
 		h.log.Close()
+		h.closeSeal()
 		// The flush only shortens the next start, so it is not worth hanging for on a full disk.
 		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 		defer cancel()

@@ -68,7 +68,11 @@ func (h *Host) claimStore() error {
 	if len(h.log.Groups()) > 0 {
 		return fmt.Errorf("the data store is empty, but the Raft log in %s is not; put the data store back, %s", h.cfg.Dir, StartAfresh)
 	}
-	if err := h.cfg.DB.Set(ownKey(MetaGroup, keyNode), encode(h.id), pebble.NoSync); err != nil {
+	return h.markStore(h.id)
+}
+
+func (h *Host) markStore(node uint64) error {
+	if err := h.cfg.DB.Set(ownKey(MetaGroup, keyNode), encode(node), pebble.NoSync); err != nil {
 		return err
 	}
 	return h.flush(h.ctx)

@@ -20,7 +20,7 @@ const maxHeldAnswers = 4096
 // Incarnation is one run of a node. Runs are totally ordered, and each start outranks all before it.
 type Incarnation struct {
 	Rank uint64 `json:"rank"`
-	Boot uint64 `json:"boot"` // random
+	Boot uint64 `json:"boot"` // random, and higher than that of a run which this one continues (seal.go)
 }
 
 // Before reports whether other outranks i.
@@ -70,16 +70,24 @@ func newPins(of map[uint64]Incarnation) *pins {
 	return p
 }
 
-func (h *Host) loadRoster() error {
+// loadRoster names this run. The disk has that before anything else is written, so that no earlier seal matches it afterwards.
+func (h *Host) loadRoster(empty bool) error {
 	of, err := h.roster.file.load(h.cfg)
 	if err != nil {
 		return err
 	}
 	// The clock only makes it likely that an old disk outranks its later runs at the first try.
-	of[h.id] = Incarnation{max(of[h.id].Rank+1, uint64(max(0, time.Now().UnixMilli()))), h.boot}
+	run := Incarnation{max(of[h.id].Rank+1, uint64(max(0, time.Now().UnixMilli()))), h.boot}
+	if !empty {
+		if continued, sealed := h.continueRun(of); sealed {
+			run = continued
+		}
+	}
+	h.boot, of[h.id] = run.Boot, run
+	h.editSeal(func(s *seal) { s.Run = run })
 	h.roster.changed = syncx.NewSignal()
 	h.roster.current.Store(newPins(of))
-	return nil
+	return h.roster.file.save(h.cfg, h.roster.current.Load())
 }
 
 // saveRoster writes each change of the pins, and then lets the answers go that waited for it.
@@ -98,6 +106,7 @@ func (h *Host) saveRoster() {
 		r.savedMu.Unlock()
 		if unsaved {
 			must(r.file.save(h.cfg, p))
+			h.countInSeal(&h.seal.pins, sealPinsAt, h.countPins(p.of))
 		}
 		r.savedMu.Lock()
 		r.saved = p
@@ -113,6 +122,9 @@ func (h *Host) tell(group uint16, question *pb.Message, s standing) {
 	r := &h.roster
 	s.Run = h.Incarnation(h.id)
 	answer := &pb.Message{Type: msgTell.Enum(), To: question.From, Index: question.Index, Context: encode(s)}
+	if h.cfg.Sealing != nil && h.cfg.Sealing() {
+		answer.RejectHint = new(s.marks())
+	}
 	r.savedMu.Lock()
 	defer r.savedMu.Unlock()
 	if asker := question.GetFrom(); r.saved != nil && r.saved.of[asker] == h.Incarnation(asker) {
@@ -135,17 +147,25 @@ func (h *Host) Pin(node uint64, run Incarnation) {
 	r := &h.roster
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	of := r.current.Load().of
 	switch {
-	case !of[node].Before(run):
+	case !h.Incarnation(node).Before(run):
 		return
 	case node != h.id:
 	case !r.settled.Load():
 		run = Incarnation{run.Rank + 1, h.boot}
-	case !r.outdated.Swap(true) && h.cfg.OnOutdated != nil:
-		h.workers.Go(h.cfg.OnOutdated)
+		h.breakSeal(run)
+	case !r.outdated.Swap(true):
+		h.editSeal(func(*seal) { h.removeSeal() })
+		if h.cfg.OnOutdated != nil {
+			h.workers.Go(h.cfg.OnOutdated)
+		}
 	}
-	of = maps.Clone(of)
+	r.pin(node, run)
+}
+
+// pin is called with mu.
+func (r *roster) pin(node uint64, run Incarnation) {
+	of := maps.Clone(r.current.Load().of)
 	of[node] = run
 	r.current.Store(newPins(of))
 	r.changed.Raise()

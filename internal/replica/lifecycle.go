@@ -66,6 +66,7 @@ func (h *Host) add(id uint16) (*group, error) {
 
 // addAndStart is add for a Host that may already run. first, if not 0, is to be the first leader.
 func (h *Host) addAndStart(id uint16, first uint64) error {
+	h.forgetHearsay(id)
 	g, err := h.add(id)
 	if err != nil {
 		return err
@@ -138,7 +139,7 @@ func (h *Host) receiveForAbsent(m message) error {
 		return err
 	case m.GetType() == msgAsk:
 		hard, _, _ := h.log.Group(m.group).State()
-		h.tell(m.group, m.Message, standing{Term: hard.Term, Members: state.Members, Forgot: h.forgot.Load()})
+		h.tell(m.group, m.Message, standing{Term: hard.Term, Members: state.Members, Forgot: h.forgot.Load(), blank: h.blank.Load()})
 		return nil
 	case m.GetType() == pb.MsgPreVote && (state.Condition == dropped && !slices.Contains(h.placed(m.group), h.id) || m.GetIndex() <= foundingIndex):
 		// The sender is a leftover of a group that moved on, or Create is about to be called here.

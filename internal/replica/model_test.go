@@ -9,11 +9,11 @@ import (
 )
 
 // This model tries every order of elections, appends, commits and changes of members among three nodes, of
-// which the third loses its vote and gets it back. One disk is rolled back, or one node is lost, at any moment.
+// which the third loses its vote and gets it back. One disk is rolled back at any moment, perhaps to an empty one.
 // Any message may be lost. One that arrives does so at once, but a leader counts an acknowledgement for ever.
 
 var (
-	modelTerms   = flag.Int("model.terms", 1, "the model's highest term with an old disk; a lost node gets one more")
+	modelTerms   = flag.Int("model.terms", 1, "the model's highest term")
 	modelEntries = flag.Int("model.entries", 5, "the model's longest log, up to 8")
 )
 
@@ -27,8 +27,9 @@ const (
 	endDemotion
 	beginPromotion
 	endPromotion
-	handToHeir // as Survive does, from node 2 to node 3
 )
+
+var modelNodes = []int{1, 2, 3}
 
 var everyone = members{Voters: []uint64{1, 2, 3}}
 
@@ -38,7 +39,6 @@ var membersAfter = [...]members{
 	endDemotion:    {Voters: []uint64{1, 2}},
 	beginPromotion: {Voters: everyone.Voters, Outgoing: []uint64{1, 2}},
 	endPromotion:   everyone,
-	handToHeir:     {Voters: []uint64{1, 3}},
 }
 
 type modelEntry struct {
@@ -100,12 +100,11 @@ type modelState struct {
 	broken      bool
 }
 
-// modelRules choose the fault, and can plant a mistake.
+// modelRules can plant a mistake.
 type modelRules struct {
-	terms     int
-	losesNode bool // instead of a rollback
+	terms int
 
-	excusesThird, namesOldMembers, comparesCommits bool
+	excusesThird, namesOldMembers bool
 }
 
 type modelChecker struct {
@@ -113,7 +112,7 @@ type modelChecker struct {
 	seen  map[modelState]struct{}
 	queue []modelState
 
-	broken, restartedWithoutThird, survived bool
+	broken, restartedWithoutThird bool
 }
 
 func checkModel(rules modelRules) *modelChecker {
@@ -128,28 +127,20 @@ func checkModel(rules modelRules) *modelChecker {
 	for len(c.queue) > 0 && !c.broken {
 		s := c.queue[len(c.queue)-1]
 		c.queue = c.queue[:len(c.queue)-1]
-		for _, id := range c.alive(s) {
+		for _, id := range modelNodes {
 			c.campaign(s, id)
 			c.propose(s, id)
 			c.commit(s, id)
 			c.rollBack(s, id)
-			for _, other := range c.alive(s) {
+			for _, other := range modelNodes {
 				if other != id {
 					c.replicate(s, id, other)
 					c.hear(s, id, other)
 				}
 			}
 		}
-		c.survive(s)
 	}
 	return c
-}
-
-func (c *modelChecker) alive(s modelState) []int {
-	if c.losesNode && s.struck {
-		return []int{1, 3}
-	}
-	return []int{1, 2, 3}
 }
 
 func (c *modelChecker) reach(s modelState) {
@@ -170,7 +161,7 @@ func (c *modelChecker) campaign(from modelState, id int) {
 	for asked := 0; asked < 16; asked += 2 {
 		s := from
 		var votes [4]bool
-		for _, other := range c.alive(s) {
+		for _, other := range modelNodes {
 			if v := &s.nodes[other]; (other == id || asked>>other&1 == 1) && !v.hearing && v.term <= n.term {
 				v.follow(n.term + 1)
 				votes[other] = n.end() >= max(v.end(), v.floor)
@@ -238,7 +229,7 @@ func (c *modelChecker) commit(from modelState, id int) {
 
 // rollBack restarts a node with each beginning of its log, and the least that it can have known then.
 func (c *modelChecker) rollBack(s modelState, id int) {
-	if s.struck || c.losesNode {
+	if s.struck {
 		return
 	}
 	s.struck = true
@@ -270,34 +261,6 @@ func (c *modelChecker) hear(s modelState, id, from int) {
 	c.reach(s)
 }
 
-// survive is one step of pair.go, in which node 1 has lost node 2.
-func (c *modelChecker) survive(s modelState) {
-	n, heir := &s.nodes[1], &s.nodes[3]
-	now := n.changeUpTo(n.commit).kind
-	if !c.losesNode || !slices.Contains(n.members().partners(1), 2) || int(n.length) >= *modelEntries {
-		return
-	}
-	ahead := heir.end() > n.end()
-	if c.comparesCommits {
-		ahead = heir.commit > n.commit
-	}
-	if now == beginDemotion && ahead {
-		return
-	}
-	s.struck = true
-	if next := slices.IndexFunc(n.log[n.commit:], func(e modelEntry) bool { return e.kind >= beginDemotion }); next >= 0 {
-		n.follow(n.term)
-		n.commit += int8(next + 1)
-	} else {
-		n.follow(max(n.term, heir.term) + 1)
-		n.add(1, map[entryKind]entryKind{beginDemotion: endDemotion, endDemotion: handToHeir, beginPromotion: endPromotion}[now])
-		n.commit, c.survived = n.length, true
-	}
-	shared := min(n.commit, heir.commit)
-	s.broken = !slices.Equal(n.log[:shared], heir.log[:shared])
-	c.reach(s)
-}
-
 func TestNoOrderOfEventsLosesAWriteWhileAVoteGoesAndReturns(t *testing.T) {
 	t.Parallel()
 	c := checkModel(modelRules{terms: *modelTerms})
@@ -305,12 +268,7 @@ func TestNoOrderOfEventsLosesAWriteWhileAVoteGoesAndReturns(t *testing.T) {
 	require.False(t, c.broken)
 	require.True(t, c.restartedWithoutThird)
 
-	c = checkModel(modelRules{terms: *modelTerms + 1, losesNode: true})
-	t.Logf("%d states with a lost node", len(c.seen))
-	require.False(t, c.broken)
-	require.True(t, c.survived)
-
-	for _, mistake := range []modelRules{{terms: 2, excusesThird: true}, {terms: 2, namesOldMembers: true}, {terms: 2, losesNode: true, comparesCommits: true}} {
+	for _, mistake := range []modelRules{{terms: 2, excusesThird: true}, {terms: 2, namesOldMembers: true}} {
 		require.True(t, checkModel(mistake).broken, "%+v", mistake)
 	}
 }

@@ -263,6 +263,12 @@ func (h *Host) Receive(from uint64, batch []byte) error {
 		return nil
 	}
 	h.learn(from, e)
+	var claimFailed, rival bool
+	defer func() {
+		if claimFailed {
+			h.giveUpClaim(rival)
+		}
+	}()
 	h.roster.mu.RLock()
 	defer h.roster.mu.RUnlock()
 	p := h.peer(from)
@@ -291,6 +297,11 @@ func (h *Host) Receive(from uint64, batch []byte) error {
 			p.noteTerms(m.Message)
 		} else if m.GetType() == msgMark {
 			p.timer.noteMark(m.GetIndex())
+		} else if m.GetType() == msgIntroduce {
+			h.judge(m.Message, Incarnation{e.rank, e.boot})
+		} else if m.GetType() == msgVerdict {
+			failed, forked := h.hearVerdict(m.Message, Incarnation{e.rank, e.boot})
+			claimFailed, rival = claimFailed || failed, rival || forked
 		} else if m.GetType() == msgNeed {
 			h.snapshots.noteNeed(needer{m.group, from}, m.GetIndex(), h.now())
 		} else if g := h.group(m.group); g != nil {

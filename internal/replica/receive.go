@@ -40,7 +40,7 @@ func (g *group) receive(m *pb.Message) {
 		g.offered(m)
 		return
 	case pb.MsgVote, pb.MsgPreVote:
-		if !g.doubt.mayVoteFor(m) {
+		if !g.doubt.mayVoteFor(m) || len(g.donors()) > 0 {
 			if kind == pb.MsgPreVote && m.GetTerm() <= g.hard.Term {
 				// The only log that can lead may have missed this term, and would ask for it for ever.
 				g.send(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), To: m.From, Term: new(g.hard.Term), Reject: new(true)})

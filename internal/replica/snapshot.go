@@ -54,6 +54,8 @@ type fetchRequest struct {
 	Group   uint16
 	Session uint64
 	After   []byte
+	// Unled takes the source's copy however far behind, since the group has no leader.
+	Unled bool `cbor:",omitempty"`
 }
 
 func (s *snapshots) init(cfg Config) {
@@ -101,7 +103,7 @@ func (h *Host) catchUpToSend(ctx context.Context, req fetchRequest) error {
 	h.snapshots.mu.Lock()
 	_, begun := h.snapshots.sessions[req.Session]
 	h.snapshots.mu.Unlock()
-	if begun || h.Leader(req.Group) == h.id {
+	if begun || req.Unled || h.Leader(req.Group) == h.id {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*silentTicks*h.cfg.Tick)

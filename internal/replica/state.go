@@ -101,6 +101,16 @@ func (m members) joint() bool { return len(m.Outgoing) > 0 }
 // allVoters lists the old and the new voters.
 func (m members) allVoters() []uint64 { return union(m.Voters, m.Outgoing) }
 
+// partners lists the voters with each of which a node makes up the old voters, or the new.
+func (m members) partners(node uint64) (others []uint64) {
+	for _, voters := range [...][]uint64{m.Voters, m.Outgoing} {
+		if i := slices.Index(voters, node); i >= 0 && len(voters) == 2 {
+			others = append(others, voters[1-i])
+		}
+	}
+	return others
+}
+
 // quorum reports whether the nodes for which in holds can commit.
 func (m members) quorum(in func(node uint64) bool) bool {
 	for _, voters := range [...][]uint64{m.Voters, m.Outgoing} {

@@ -61,8 +61,8 @@ func (g *group) publish() {
 		Voters: g.members.allVoters(), Learners: g.members.Learners, Changing: g.members.joint(), Partners: g.members.partners(g.host.id),
 		Ready: g.ready, Trusted: g.doubt.over, Installing: g.hollow, Declining: g.host.now() < g.declinesUntil,
 	}
-	if g.doubt.hearing && g.host.started.Load() {
-		s.WaitingFor, _ = g.unheard()
+	if s.Blank = g.blank(); !g.doubt.over && g.leader == 0 && g.host.started.Load() {
+		s.WaitingFor, s.Forgotten = g.awaited()
 	}
 	if g.leading() {
 		for node, pr := range g.followers() {

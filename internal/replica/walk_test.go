@@ -2,57 +2,129 @@ package replica
 
 import (
 	"flag"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-var modelWalks = flag.Int("model.walks", 300, "how many random walks the larger model makes for each set of rules")
+var modelWalks = flag.Int("model.walks", 100, "how many random walks the larger model makes for each set of rules")
 
 // tick is what a node does by itself from time to time.
 func (w *walk) tick(n *walkNode) {
-	if n.inDoubt() {
-		w.broadcast(n.id, n.walkDisk, (*walk).asked)
+	w.broadcast(n, (*walk).introduced)
+	if n.inDoubt() || !n.leads && n.members().joint() {
+		w.broadcast(n, (*walk).asked)
 	}
 	if slices.ContainsFunc(w.ids, func(id uint64) bool { return w.nodes[id].hollow }) {
-		w.broadcast(n.id, n.walkDisk, (*walk).fetched)
+		w.broadcast(n, (*walk).fetched)
 	}
-	w.outlive(n)
 	w.replicate(n)
 }
 
-// wander makes random steps. A disk is rolled back only while no other is in doubt, but plain restarts come at any time.
-func (w *walk) wander(seed uint64) {
-	rng, disks := rand.New(rand.NewPCG(seed, 0)), map[uint64][]walkDisk{}
+// crash restarts a node on its machine.
+func (w *walk) crash(id uint64) *walkNode {
+	n := w.nodes[id]
+	if n.shutOut {
+		return w.start(id, n.walkDisk, nil, true)
+	}
+	return w.start(id, n.walkDisk, &n.walkSeal, true)
+}
+
+func (w *walk) wipe(id uint64) {
+	w.start(id, walkDisk{term: 1, log: w.committed[:1], commit: 1, blank: true}, nil, true)
+}
+
+// wanderer deals out the faults of a walk.
+type wanderer struct {
+	*walk
+	rng *rand.Rand
+	// overlaps lets a disk be lost while another is old, after which the group may wait for ever.
+	overlaps bool
+
+	disks  map[uint64][]walkDisk
+	ended  map[uint64][]walkNode // machines, as they were between two runs
+	old    map[uint64]bool       // until the node has caught up
+	parked *walkNode             // a run that is cut off from all, while another has its id
+}
+
+// spares reports whether the other disks can make up for a node's.
+func (w *wanderer) spares(id uint64, wiping bool) bool {
+	bad := 0
+	for _, other := range w.ids {
+		n := w.nodes[other]
+		w.old[other] = w.old[other] && (n.inDoubt() || n.shutOut)
+		lost := n.blank && !n.sure()
+		outranked := slices.ContainsFunc(w.ids, func(peer uint64) bool { return n.pins[other].Before(w.nodes[peer].pins[other]) }) // It will lose its seal.
+		if other != id && (w.old[other] || w.parked != nil && w.parked.id == other || !w.overlaps && (outranked || !n.sure())) && (!w.overlaps || !wiping && !lost || w.parked != nil) {
+			bad++
+		}
+	}
+	return bad < w.copies/2
+}
+
+func (w *wanderer) harm(n *walkNode) {
+	id, byClock := n.id, w.rng.IntN(4) > 0
+	twin := w.parked != nil && w.parked.id == id
+	roll := w.rng.IntN(12)
+	switch {
+	case roll < 4 && (!twin || w.spares(id, false)):
+		w.ended[id], w.old[id] = append(w.ended[id], *n), w.old[id] || twin
+		w.crash(id)
+		return
+	case roll < 6 && twin && (!w.old[id] || w.overlaps):
+		w.nodes[id], w.parked = w.parked, n
+		return
+	case !w.spares(id, roll == 6):
+		return
+	case roll == 6:
+		w.wipe(id)
+	case roll == 7:
+		w.start(id, n.walkDisk, nil, byClock)
+	case roll < 10 && !w.overlaps && len(w.ended[id]) > 0:
+		was := w.ended[id][max(0, len(w.ended[id])-1-w.rng.IntN(2))]
+		w.nodes[id] = &was
+		w.crash(id)
+	case roll == 10 && w.parked == nil && !w.overlaps && !w.old[id] && !n.shutOut:
+		w.parked = n
+		fallthrough
+	default:
+		w.start(id, w.disks[id][w.rng.IntN(len(w.disks[id]))], nil, byClock)
+	}
+	if w.old[id] = true; w.rng.IntN(2) == 0 { // It comes back on the other side.
+		w.apart = slices.DeleteFunc(slices.Clone(w.ids), func(other uint64) bool { return other == id || !w.reaches(id, other) })
+	}
+}
+
+// wander makes random steps. Fewer than half of the disks are old, lost or copied at one time, but crashes come at any time.
+func (w *walk) wander(seed uint64, overlaps bool) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	faults := &wanderer{walk: w, rng: rng, overlaps: overlaps, disks: map[uint64][]walkDisk{}, ended: map[uint64][]walkNode{}, old: map[uint64]bool{}}
 	var late []walkMessage
-	anyNode := func() uint64 { return w.ids[rng.IntN(w.copies)] }
-	for step := 0; step < 400 && w.broken == ""; step++ {
+	anyNode := func() uint64 { return w.ids[rng.IntN(len(w.ids))] }
+	for step := 0; step < 500 && w.broken == ""; step++ {
 		n := w.nodes[anyNode()]
-		disks[n.id] = append(disks[n.id], n.walkDisk)
-		switch roll := rng.IntN(40); {
-		case roll < 2 || len(w.apart) == w.copies-1 && roll%2 == 0:
+		faults.disks[n.id] = append(faults.disks[n.id], n.walkDisk)
+		switch roll := rng.IntN(50); {
+		case roll < 3 || len(w.apart) >= w.copies && roll%4 == 0:
 			w.apart = []uint64{anyNode(), anyNode()}[:rng.IntN(3)]
-		case roll < 3:
-			w.restart(n.id, n.walkDisk)
-		case roll < 6 && !slices.ContainsFunc(w.ids, func(id uint64) bool { return id != n.id && w.nodes[id].inDoubt() }):
-			w.restart(n.id, disks[n.id][rng.IntN(len(disks[n.id]))])
-			if rng.IntN(2) == 0 { // It comes back on the other side.
-				w.apart = slices.DeleteFunc(slices.Clone(w.ids), func(id uint64) bool { return id == n.id || !w.reaches(n.id, id) })
-			}
-		case roll < 10 && !n.leads:
+		case roll < 8:
+			faults.harm(n)
+		case roll < 14 && !n.leads:
 			w.campaign(n)
-		case roll < 18 && n.leads:
+		case roll < 22 && n.leads:
 			w.add(n, nil)
 		case roll < 28 && n.leads:
-			w.toggleVote(n, anyNode())
+			w.toggleVotes(n, anyNode(), anyNode())
 		case roll < 32 && n.leads:
-			w.broadcast(n.id, n.walkDisk, (*walk).offered)
+			w.broadcast(n, (*walk).offered)
 		default:
 			w.tick(n)
 		}
-		for range rng.IntN(3) {
+		for range rng.IntN(4) {
 			flying := w.flying
 			w.flying = nil
 			for _, m := range flying {
@@ -82,50 +154,78 @@ func (w *walk) flush() {
 	}
 }
 
-// writeWithout cuts some nodes off, and gives each of the others its turns. It returns the leader that has committed a new write, if any has.
-func (w *walk) writeWithout(away ...uint64) *walkNode {
+// settleWithout cuts some nodes off, and lets the others talk. A node that was shut out is started again.
+func (w *walk) settleWithout(away ...uint64) (present []uint64) {
 	w.apart = away
-	present := slices.DeleteFunc(slices.Clone(w.ids), func(id uint64) bool { return slices.Contains(away, id) })
-	settle := func() {
-		for _, id := range slices.Concat(present, present, present) {
-			w.tick(w.nodes[id])
-			w.flush()
-		}
-	}
+	present = slices.DeleteFunc(slices.Clone(w.ids), func(id uint64) bool { return slices.Contains(away, id) })
 	for _, id := range slices.Concat(present, present, present) {
-		settle()
+		if w.nodes[id].shutOut {
+			w.crash(id)
+		}
+		w.tick(w.nodes[id])
+		w.flush()
+	}
+	return present
+}
+
+// writeWithout gives each of the other nodes its turns. It returns the leader that has committed a new write, if any has.
+func (w *walk) writeWithout(away ...uint64) *walkNode {
+	present := w.settleWithout(away...)
+	for _, id := range slices.Concat(present, present, present) {
 		n, before := w.nodes[id], len(w.committed)
 		for _, other := range present { // as a pre-vote does
 			n.follow(w.nodes[other].term)
 		}
 		w.campaign(n)
-		if settle(); n.leads && n.commit == len(n.log) && len(w.committed) > before {
+		if w.settleWithout(away...); n.leads && n.commit == len(n.log) && len(w.committed) > before {
 			return n
 		}
 	}
 	return nil
 }
 
-// makeWhole gives every node its vote, and reports whether the group has made progress at each step.
-func (w *walk) makeWhole() bool {
+// makeWhole gives the group all its voters, and returns them if it has made progress at each step.
+func (w *walk) makeWhole() []uint64 {
 	leader := w.writeWithout()
 	for _, id := range slices.Concat(w.ids, w.ids) { // A leader may lose its lead over a promotion.
-		if leader != nil && !slices.Contains(leader.members().Voters, id) {
-			w.toggleVote(leader, id)
+		if leader != nil && len(leader.members().Voters) < w.copies && !slices.Contains(leader.members().Voters, id) {
+			w.toggleVotes(leader, id)
 			leader = w.writeWithout()
 		}
 	}
-	return leader != nil
+	if leader == nil {
+		return nil
+	}
+	return leader.members().Voters
 }
 
-// loseLast has the last node away for long enough to lose its vote, where it would.
-func (w *walk) loseLast() (last uint64) {
-	last = uint64(w.copies)
-	if leader := w.writeWithout(last); leader != nil && w.copies == 3 {
-		w.toggleVote(leader, last)
-		w.writeWithout(last)
-	}
-	return last
+// walkStops must not stop a group. Each returns the nodes that stay away. Of five voters, one more is away or lost each time.
+var walkStops = map[string]func(w *walk, b uint64, rest []uint64) (away []uint64){
+	"a crash while others are away": func(w *walk, b uint64, rest []uint64) []uint64 {
+		w.settleWithout(rest...)
+		w.crash(b)
+		w.crash(b)
+		return rest
+	},
+	"nodes die during a rebuild": func(w *walk, b uint64, rest []uint64) []uint64 {
+		w.wipe(b)
+		w.broadcast(w.nodes[b], (*walk).asked)
+		w.flush()
+		return rest
+	},
+	"a crash and wipes overlap": func(w *walk, b uint64, rest []uint64) []uint64 {
+		for _, id := range rest {
+			w.wipe(id)
+		}
+		w.crash(b)
+		return nil
+	},
+	"all crash but the spare node": func(w *walk, _ uint64, rest []uint64) []uint64 {
+		for _, id := range w.committed.members().Voters {
+			w.crash(id)
+		}
+		return rest
+	},
 }
 
 func TestEveryWalkKeepsItsWritesAndCanGoOn(t *testing.T) {
@@ -133,61 +233,61 @@ func TestEveryWalkKeepsItsWritesAndCanGoOn(t *testing.T) {
 	for _, copies := range []int{3, 5} {
 		for seed := range uint64(*modelWalks) {
 			w := newWalk(walkRules{copies: copies})
-			first := w.nodes[1].walkDisk
-			w.wander(seed)
+			w.wander(seed, true)
+			w.writeWithout()
+			require.Empty(t, w.broken, "%d copies, seed %d, with a lost disk beside an old one", copies, seed)
+
+			w = newWalk(walkRules{copies: copies})
+			w.wander(seed, false)
 			require.Empty(t, w.broken, "%d copies, seed %d", copies, seed)
-			require.True(t, w.makeWhole(), "%d copies, seed %d: no progress with all up", copies, seed)
-			away := w.loseLast()
-			w.restart(1, first)
-			require.NotNil(t, w.writeWithout(away), "%d copies, seed %d: no progress with one away and one old disk", copies, seed)
-			require.Empty(t, w.broken, "%d copies, seed %d", copies, seed)
+			for _, name := range slices.Sorted(maps.Keys(walkStops)) {
+				voters := w.makeWhole()
+				require.Len(t, voters, copies, "%d copies, seed %d: no progress with all up", copies, seed)
+				require.NotNil(t, w.writeWithout(walkStops[name](w, voters[0], voters[1:1+copies/2])...), "%d copies, seed %d: no progress after %s", copies, seed, name)
+				require.Empty(t, w.broken, "%d copies, seed %d", copies, seed)
+			}
 		}
 	}
 }
 
-func anyWalkBreaks(rules walkRules) bool {
-	for seed := range uint64(*modelWalks) {
+func brokenWalks(rules walkRules, enough int) (broken int) {
+	for seed := uint64(0); seed < uint64(3000) && broken < enough; seed++ {
 		w := newWalk(rules)
-		if w.wander(seed); w.broken != "" {
-			return true
+		if w.wander(seed, rules.believesBlanks); w.broken != "" {
+			broken++
 		}
 	}
-	return false
+	return broken
 }
 
 func TestTheWalksFindPlantedMistakes(t *testing.T) {
 	t.Parallel()
 	for _, rules := range []walkRules{
-		{copies: 3, takesOldAnswers: true}, {copies: 3, takesOldSnapshots: true}, {copies: 5, shrinksToMajority: true},
+		{copies: 3, takesOldAnswers: true}, {copies: 3, takesOldSnapshots: true}, {copies: 5, shrinksToMajority: true}, {copies: 5, excusesSilent: true},
+		{copies: 3, needsNoVouch: true}, {copies: 3, anyVouches: true}, {copies: 3, outranksWhenSealed: true}, {copies: 3, believesBlanks: true},
 	} {
-		require.True(t, anyWalkBreaks(rules), "%+v", rules)
+		assert.Positive(t, brokenWalks(rules, 1), "%+v", rules)
 	}
 }
 
-// K120: a pair can have any two of these three.
-func TestNoRuleLetsAPairRideOutBothARestartAndALoss(t *testing.T) {
+// A copy of A takes over and confirms a write with B. Then B goes back to before that, and meets only the original.
+func TestACopyAndAnOldDiskLoseAWriteOnlyIfTheSealGoesBackWithTheDisk(t *testing.T) {
 	t.Parallel()
-	type outcome struct{ safe, ridesOutRestart, ridesOutLoss bool }
-	for rules, want := range map[walkRules]outcome{
-		{copies: 3}:                       {true, true, false},
-		{copies: 3, outlivesSilent: true}: {false, true, true},
-		{copies: 3, outlivesSilent: true, hearsLearners: true}: {true, false, true},
-	} {
-		restarted, bereft := newWalk(rules), newWalk(rules)
-		restarted.loseLast()
-		restarted.restart(1, restarted.nodes[1].walkDisk)
-		bereft.loseLast()
-		require.Equal(t, want, outcome{!anyWalkBreaks(rules), restarted.writeWithout(3) != nil, bereft.writeWithout(2) != nil}, "%+v", rules)
-	}
-}
-
-func TestFiveVotersWithTwoAwayCannotRideOutARestartSafely(t *testing.T) {
-	t.Parallel()
-	for _, excusesSilent := range []bool{false, true} {
-		w := newWalk(walkRules{copies: 5, excusesSilent: excusesSilent})
-		require.NotNil(t, w.writeWithout(4, 5))
-		w.restart(3, w.nodes[3].walkDisk)
-		require.Equal(t, excusesSilent, w.writeWithout(4, 5) != nil)
-		require.Equal(t, excusesSilent, anyWalkBreaks(w.walkRules))
+	const a, b, c, spare = 1, 2, 3, 4
+	for _, withSeal := range []bool{false, true} {
+		w := newWalk(walkRules{copies: 3})
+		require.NotNil(t, w.writeWithout(c, spare))
+		original, before := w.nodes[a], *w.nodes[b]
+		w.start(a, original.walkDisk, nil, true)
+		w.crash(b)
+		w.settleWithout()
+		require.NotNil(t, w.writeWithout(c, spare))
+		if w.nodes[a], w.nodes[b] = original, &before; withSeal {
+			w.crash(b)
+		} else {
+			w.start(b, before.walkDisk, nil, true)
+		}
+		w.writeWithout(c, spare)
+		require.Equal(t, withSeal, w.broken != "")
 	}
 }

@@ -39,20 +39,22 @@ const (
 	flagBarred                // it may not lead a shard
 	flagBrim                  // it is too full even for the writes that are in a leader's log already
 	flagUnfit                 // others should lead, if they can
-	flagCoresFull             // from version 6 on
+	flagCoresFull             // it has no CPU to spare
 
 	flagsBadDisk = flagFull | flagStalled
 )
 
 // Messages of this package's own, numbered above Raft's. Their payload is in Context.
 const (
-	msgAsk    pb.MessageType = 100 + iota // where does your log stand? Index is a nonce
-	msgTell                               // the answer: Index is the nonce, and Context a standing
-	msgForgot                             // to the leader of Term: I lack entries that I acknowledged
-	msgProbe                              // to a node: in which terms are your replicas? Term and Index name the probe
-	msgTerms                              // the answer: Context has pairs of group and term
-	msgNeed                               // to a voter: keep the entries after Index for me, or none if that is 0
-	msgMark                               // to a node, behind the entries that were sent to it: Index names the mark
+	msgAsk       pb.MessageType = 100 + iota // where does your log stand? Index is a nonce
+	msgTell                                  // the answer: Index is the nonce, Context a standing, and RejectHint its marks
+	msgForgot                                // to the leader of Term: I lack entries that I acknowledged
+	msgProbe                                 // to a node: in which terms are your replicas? Term and Index name the probe
+	msgTerms                                 // the answer: Context has pairs of group and term
+	msgNeed                                  // to a voter: keep the entries after Index for me, or none if that is 0
+	msgMark                                  // to a node, behind the entries that were sent to it: Index names the mark
+	msgIntroduce                             // to a node, from version 7 on: Context has the runs that the sender claims to continue
+	msgVerdict                               // the answer: Context is a verdict
 )
 
 // message is a Raft message of one group. In a heartbeat, Index is the last entry that all replicas

@@ -64,6 +64,9 @@ var rules = []struct {
 	{"Unavailable", Critical, func(s *Status, raise raiser) {
 		raise(len(s.Unread) > 0, "some shards do not answer, so these could not be read: %s", strings.Join(slices.Sorted(maps.Keys(s.Unread)), ", "))
 	}},
+	{"NoSeal", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
+		raise(n.Disk.Unsealed != "", "node %s keeps no seal, so its next start waits for every voter: %s", name, n.Disk.Unsealed)
+	})},
 	{"DiskFull", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(n.Disk.DiskFull, "node %s is out of disk space, and takes no writes", name)
 	})},

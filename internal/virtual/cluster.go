@@ -129,7 +129,7 @@ func (c *cluster) add() {
 	defer c.mu.Unlock()
 	index := len(c.nodes)
 	c.nodes = append(c.nodes, &node{
-		cluster: c, index: index, disk: memdisk.New(), rand: rand.New(rand.NewPCG(c.plan.Scenario.Seed, uint64(index))),
+		cluster: c, index: index, disk: memdisk.New(), memory: memdisk.New(), rand: rand.New(rand.NewPCG(c.plan.Scenario.Seed, uint64(index))),
 	})
 }
 

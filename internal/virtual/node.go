@@ -39,7 +39,8 @@ type node struct {
 	newer   bool // it has been upgraded from the base
 
 	disk, saved *memdisk.Disk
-	reconnect   func() // set while the machine is off the network
+	memory      *memdisk.Disk // what the machine keeps until it loses power
+	reconnect   func()        // set while the machine is off the network
 	life        atomic.Pointer[life]
 
 	mends      []func() // of HalfBreak
@@ -79,7 +80,7 @@ func (n *node) Start(env ...string) error {
 	cfg.Logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: &l.level}))
 	skew := m.Skew.D() * time.Duration(n.rand.IntN(3)-1)
 	on := machine.Machine{
-		FS: errorfs.Wrap(n.disk, l.watchDisk(n.awaitSync)), Net: l.sockets,
+		FS: errorfs.Wrap(n.disk, l.watchDisk(n.awaitSync)), Net: l.sockets, Memory: n.memory,
 		Clock: func() time.Time { return time.Now().Add(skew) },
 	}
 	if n.cluster.plan.Scenario.Upgrades() && !n.newer {
@@ -157,7 +158,10 @@ func (n *node) Stop() error {
 func (n *node) Kill() error { return n.crash(100, func() {}) }
 
 // CutPower leaves the node's peers without a word, and loses some or all of what was not synced.
-func (n *node) CutPower() error { return n.crash([]int{0, 0, 50, 90}[n.rand.IntN(4)], n.disconnect) }
+func (n *node) CutPower() error {
+	defer func() { n.memory = memdisk.New() }()
+	return n.crash([]int{0, 0, 50, 90}[n.rand.IntN(4)], n.disconnect)
+}
 
 // crash takes the sockets and the disk from a life. Goroutines cannot be killed, so it is then
 // closed as usual, but what it does reaches nobody, and a disk that is thrown away.
@@ -171,6 +175,7 @@ func (n *node) crash(keptPercent int, first func()) error {
 		first()
 		l.level.Set(slog.LevelError + 1)
 		l.sockets.End()
+		n.memory = n.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 		n.disk = n.copyDisk(keptPercent)
 		l.stop()
 		close(crashed)

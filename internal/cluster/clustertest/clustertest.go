@@ -50,6 +50,8 @@ type Node struct {
 	Addr  string
 	FS    *memdisk.Disk
 	DB    *pebble.DB
+	// Memory is what the machine keeps until it loses power.
+	Memory *memdisk.Disk
 
 	net  *Net
 	port *port
@@ -88,7 +90,7 @@ func (n *Net) Add() *Node {
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	node := &Node{Index: len(n.Nodes), Addr: p.socket.Addr().String(), FS: memdisk.New(), net: n, port: p}
+	node := &Node{Index: len(n.Nodes), Addr: p.socket.Addr().String(), FS: memdisk.New(), Memory: memdisk.New(), net: n, port: p}
 	n.Nodes = append(n.Nodes, node)
 	return node
 }
@@ -198,7 +200,7 @@ func (node *Node) TryStart(ctx context.Context) (err error) {
 		return err
 	}
 	cfg := cluster.Config{
-		Dir: "/data", FS: node.FS, DB: node.DB, Shards: cmp.Or(n.opts.Shards, 4), FitnessSlack: Patience,
+		Dir: "/data", FS: node.FS, SealFS: node.Memory, DB: node.DB, Shards: cmp.Or(n.opts.Shards, 4), FitnessSlack: Patience,
 		Logger: slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", node.Index),
 	}
 	if len(n.Nodes) > 1 {
@@ -240,6 +242,12 @@ func (node *Node) stop(how func(*cluster.Cluster) error) {
 		node.net.t.Errorf("stopping node %d: %v", node.Index, err)
 	}
 	node.Cluster = nil
+}
+
+// CutPower is Kill for a machine that also loses its memory.
+func (node *Node) CutPower() {
+	node.Kill()
+	node.Memory = memdisk.New()
 }
 
 // Wipe kills a node and gives it an empty disk.

@@ -37,6 +37,13 @@ func (l *Log) SetBackedUp(backed bool) { l.backed.Store(backed) }
 
 func (l *Log) extentPath() string { return l.opts.FS.PathJoin(l.opts.Dir, extentName) }
 
+// Syncs counts the times that the log in a directory has been synced, or is 0 if that is not known.
+func Syncs(fsys vfs.FS, dir string) uint64 {
+	l := Log{opts: Options{FS: fsys, Dir: dir}}
+	_ = l.readExtent() // Open reports it.
+	return l.extent.writes
+}
+
 func (l *Log) readExtent() error {
 	if l.opts.StaleExtent {
 		return l.opts.FS.RemoveAll(l.extentPath())
@@ -77,8 +84,14 @@ func (l *Log) recordExtent(sync bool) error {
 	b = le.AppendUint32(le.AppendUint32(le.AppendUint64(b, e.writes), e.first), e.last)
 	b = le.AppendUint64(b, uint64(e.size))
 	le.PutUint32(b, checksum(0, b[4:]))
-	if _, err := e.file.WriteAt(b, e.slot*slotSpacing); err != nil || !sync {
+	if _, err := e.file.WriteAt(b, e.slot*slotSpacing); err != nil {
 		return err
+	}
+	if l.opts.OnSync != nil {
+		l.opts.OnSync(e.writes)
+	}
+	if !sync {
+		return nil
 	}
 	e.slot = 1 - e.slot
 	return e.file.SyncData()

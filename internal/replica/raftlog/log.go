@@ -56,6 +56,8 @@ type Options struct {
 	// OnDamage is told if Open finds that acknowledged records are gone. If it returns nil, the log
 	// goes back to the time before the first of them. Otherwise, or if it is nil, Open fails.
 	OnDamage func(error) error
+	// OnSync, if set, is told each new count of [Syncs], before the writes that it covers are reported done.
+	OnSync func(count uint64)
 }
 
 // HardState is what Raft needs to remember besides entries.

@@ -95,6 +95,10 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: data, mountPath: /data }
+            - { name: seals, mountPath: /seals }
+      volumes:
+        - name: seals # It outlasts a container, but not its pod.
+          emptyDir: { medium: Memory, sizeLimit: 16Mi }
   volumeClaimTemplates:
     - metadata:
         name: data

@@ -1,0 +1,230 @@
+package cluster_test
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
+	"github.com/larkfeed/atmirror/internal/memdisk"
+	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
+)
+
+func (s *store) awaitSealNaming(n *clustertest.Node, peers int) {
+	s.t.Helper()
+	s.Await("its seal to name the nodes that are up", func(cluster.Status) bool { return len(n.Replicas().SealNames()) == peers })
+}
+
+func sealedStore(t *testing.T, nodes int) *store {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: nodes})
+	s.write(0, 10)
+	for _, n := range s.Nodes {
+		s.awaitSealNaming(n, nodes-1)
+	}
+	return s
+}
+
+func TestARestartJustAfterAnotherNodesLossNeedsNoOperator(t *testing.T) {
+	s := sealedStore(t, 3)
+	s.Nodes[2].Kill()
+	for i, end := range []func(*clustertest.Node){(*clustertest.Node).Kill, (*clustertest.Node).Stop, (*clustertest.Node).Kill} {
+		s.awaitSealNaming(s.Nodes[i%2], 1)
+		end(s.Nodes[i%2])
+		s.Nodes[i%2].Start()
+		s.awaitNil("it to be ready", s.Nodes[i%2].Ready)
+		s.write(0, 10)
+	}
+	s.requireAll(0, 1)
+}
+
+// K120.
+func TestANodeThatWasAwayMakesUpForOneThatDies(t *testing.T) {
+	s := sealedStore(t, 3)
+	s.Isolate(s.Nodes[2])
+	s.write(0, 10)
+	s.Await("it to count as away", func(cluster.Status) bool { return s.Nodes[0].Replicas().Away(uint64(s.Nodes[2].Node())) })
+	s.write(0, 10)
+	s.Nodes[1].Kill()
+	s.Heal()
+	s.write(0, 10)
+	s.requireAll(0, 2)
+}
+
+// K121.
+func TestAShardThatIsBeingRebuiltOutlivesASecondFault(t *testing.T) {
+	s := sealedStore(t, 3)
+	empty := s.Nodes[2]
+	empty.Wipe()
+	empty.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40}) // This holds up its copy.
+	empty.Start()
+	s.Await("it to have heard both voters", func(cluster.Status) bool {
+		return !slices.ContainsFunc(empty.Replicas().Statuses(), func(r replica.Status) bool { return r.Term == 0 })
+	})
+	s.write(0, 10)
+	s.Nodes[1].Kill()
+	s.awaitSealNaming(empty, 1)
+	empty.Kill()
+	empty.Start()
+	require.True(t, empty.Replicas().Blank())
+	empty.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
+	s.write(0, 10)
+	s.requireAll(0, 2)
+}
+
+func TestARestartAndAWipeMayOverlap(t *testing.T) {
+	s := sealedStore(t, 3)
+	s.Nodes[1].Kill()
+	s.Nodes[2].Wipe()
+	s.StartAll()
+	s.write(0, 10)
+	s.AwaitBalance()
+	s.requireAll(0, 1, 2)
+}
+
+func TestNodesThatAllRestartGoOnWithoutOneIfAnotherStayedUp(t *testing.T) {
+	s := sealedStore(t, 4)
+	syncx.Together(s.Nodes[:3], func(n *clustertest.Node) error { n.Kill(); return nil })
+	s.Nodes[0].Start()
+	s.Nodes[1].Start()
+	s.write(0, 10)
+	s.requireAll(0, 1, 3)
+}
+
+func TestStatusNamesEachWaitAndItsCures(t *testing.T) {
+	t.Parallel()
+	start := func(s *store) { s.StartAll() }
+	trust := func(s *store) {
+		_, err := s.Nodes[0].TrustDisks(s.Context())
+		require.NoError(s.t, err)
+	}
+	var unmounted [3]*memdisk.Disk
+	const forLast = "%[2]s has restarted, and does not vote until it hears from %[3]s, or is told to trust its disk: start that node, or run `atmirror cluster trust-disk`"
+	for name, wait := range map[string]struct {
+		cause   func(b, c *clustertest.Node, s *store)
+		problem string // of the three addresses
+		cures   []func(*store)
+	}{
+		"a loss of power in an outage": {func(b, c *clustertest.Node, _ *store) { c.Kill(); b.CutPower(); b.Start() }, forLast, []func(*store){start, trust}},
+		"a lost disk in an outage":     {func(b, c *clustertest.Node, _ *store) { c.Kill(); b.Wipe(); b.Start() }, forLast, []func(*store){start, trust}},
+		"an old disk in an outage": {func(b, c *clustertest.Node, s *store) {
+			old := b.CopyDisk()
+			s.write(0, 10)
+			c.Kill()
+			s.awaitSealNaming(b, 1)
+			b.Kill()
+			b.FS = old
+			b.Start()
+		}, forLast, []func(*store){start}},
+		"no node stayed up": {func(b, c *clustertest.Node, s *store) {
+			c.Kill()
+			s.awaitSealNaming(b, 1)
+			s.awaitSealNaming(s.Nodes[0], 1)
+			b.Kill()
+			s.Nodes[0].Kill()
+			s.Nodes[0].Start()
+			b.Start()
+		}, forLast, []func(*store){start, trust}},
+		"two nodes are down": {
+			func(b, c *clustertest.Node, _ *store) { b.Kill(); c.Kill() }, "have lost most of their voters, and wait for %[3]s",
+			[]func(*store){start, func(s *store) { s.recover(s.Nodes[1].Addr, s.Nodes[2].Addr) }},
+		},
+		"two disks are lost": {
+			func(b, c *clustertest.Node, s *store) { b.Wipe(); c.Wipe(); s.StartAll() }, "may lack confirmed writes",
+			[]func(*store){trust, func(s *store) { s.recover(s.Nodes[1].Addr, s.Nodes[2].Addr) }},
+		},
+		"a lost disk and a loss of power": {
+			func(b, c *clustertest.Node, s *store) { b.CutPower(); c.Wipe(); s.StartAll() }, "may lack confirmed writes", []func(*store){trust},
+		},
+		"two disks are not mounted": {func(b, c *clustertest.Node, s *store) {
+			b.Kill()
+			c.Kill()
+			unmounted[1], unmounted[2] = b.FS, c.FS
+			b.Wipe()
+			c.Wipe()
+			s.StartAll()
+		}, "put the lost disks back", []func(*store){func(s *store) {
+			for _, n := range s.Nodes[1:] {
+				n.Kill()
+				n.FS = unmounted[n.Index]
+			}
+			s.StartAll()
+		}}},
+	} {
+		for i, cure := range wait.cures {
+			t.Run(fmt.Sprint(name, " ", i), func(t *testing.T) {
+				s := sealedStore(t, 3)
+				s.requireAll(0) // The first node has every write, so no cure loses one.
+				wait.cause(s.Nodes[1], s.Nodes[2], s)
+				s.awaitProblem(fmt.Sprintf("%.0[1]s"+wait.problem, s.Nodes[0].Addr, s.Nodes[1].Addr, s.Nodes[2].Addr))
+				s.requireNoWrite()
+				cure(s)
+				s.write(0, 10)
+				s.requireAll(0)
+			})
+		}
+	}
+}
+
+// trust-1.
+func TestEveryNodeInReachIsToldBeforeADiskIsTrusted(t *testing.T) {
+	t.Parallel()
+	var told [3]atomic.Bool
+	s := startStore(t, clustertest.Options{Nodes: 3, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
+		cfg.OnTrust = func() error { told[n.Index].Store(true); return nil }
+	}})
+	s.Nodes[2].Kill()
+	s.Nodes[1].CutPower()
+	s.Nodes[1].Start()
+	trust, err := s.Nodes[1].TrustDisks(s.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{s.Nodes[1].Addr}, trust.Trusted)
+	require.True(t, told[0].Load() && told[1].Load())
+}
+
+func TestSealsAndSeatsWaitForVersion7(t *testing.T) {
+	t.Parallel()
+	newest := version.Sixth
+	s := startStore(t, clustertest.Options{Nodes: 3, Configure: func(_ *clustertest.Node, cfg *cluster.Config) {
+		cfg.Versions = version.Range{Oldest: version.Sixth, Newest: newest}
+	}})
+	s.write(0, 10)
+	newest = version.Newest
+	for _, n := range s.Nodes {
+		id := n.Node()
+		n.Wipe()
+		n.Start()
+		s.AwaitBalance()
+		require.NotEqual(t, id, n.Node())
+		require.Empty(t, n.Replicas().SealNames())
+	}
+	_, err := s.Nodes[0].RaiseVersion(s.Context())
+	require.NoError(t, err)
+	s.Nodes[2].Kill()
+	s.write(0, 10)
+	s.awaitSealNaming(s.Nodes[1], 1)
+	s.Nodes[1].Kill()
+	s.Nodes[1].Start()
+	s.write(0, 10)
+	s.requireAll(0, 1)
+}
+
+func TestANodeSaysWhyItKeepsNoSeal(t *testing.T) {
+	t.Parallel()
+	missing := t.TempDir() + "/missing"
+	s := startStore(t, clustertest.Options{Nodes: 2, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
+		if n.Index == 0 {
+			cfg.SealFS, cfg.SealDir = nil, missing
+		}
+	}})
+	status := s.AwaitBalance()
+	require.NotEmpty(t, nodeStatus(status, s.Nodes[0]).Health.Unsealed)
+	require.Empty(t, nodeStatus(status, s.Nodes[1]).Health.Unsealed)
+}

@@ -1,0 +1,84 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/larkfeed/atmirror/internal/replica"
+)
+
+// pair is a group without a leader, whose voters are the node that reports it and one other.
+type pair struct {
+	Slot  int
+	Other NodeID
+	Heir  NodeID `cbor:",omitempty"` // in version 6 only
+}
+
+// pairsOf has a pair for each voter without which a leaderless replica cannot have a leader.
+func (l *layout) pairsOf(s replica.Status) (pairs []pair) {
+	for _, other := range nodeIDs(s.Partners) {
+		if s.Leader == 0 {
+			pairs = append(pairs, pair{Slot: l.slot(s.Group), Other: other})
+		}
+	}
+	return pairs
+}
+
+// waitProblems says what the groups without a leader wait for, and what ends each wait.
+func (p *picture) waitProblems() (problems []string) {
+	if !slices.Contains(p.groups, nil) {
+		return nil
+	}
+	pairs, minorities := map[NodeID]map[int]bool{}, map[NodeID]map[int]bool{}
+	note := func(in map[NodeID]map[int]bool, silent NodeID, slot int) {
+		if p.groups[slot] == nil && p.reports[silent] == nil && !pairs[silent][slot] {
+			in[silent] = maps.Collect(maps.All(in[silent]))
+			in[silent][slot] = true
+		}
+	}
+	forgotten, blank := map[int]bool{}, []NodeID{}
+	for _, m := range p.Nodes {
+		r := p.reports[m.ID]
+		if r == nil {
+			continue
+		}
+		for _, g := range r.Pairs {
+			note(pairs, g.Other, g.Slot)
+		}
+		for _, slot := range r.Forgotten {
+			if p.groups[slot] == nil {
+				forgotten[slot], blank = true, append(blank, m.ID)
+			}
+		}
+		if awaited := slices.DeleteFunc(slices.Clone(r.Awaited), p.up); len(awaited) > 0 {
+			problems = append(problems, fmt.Sprintf("%s has restarted, and does not vote until it hears from %s, or is told to trust its disk: start that node, or run `atmirror cluster trust-disk`",
+				m.name(), strings.Join(p.names(awaited...), ", ")))
+		}
+	}
+	for slot, place := range p.Place {
+		for _, id := range place {
+			if !most(place, func(id NodeID) bool { return p.reports[id] != nil }) {
+				note(minorities, id, slot)
+			}
+		}
+	}
+	for _, m := range p.Nodes {
+		if n := len(pairs[m.ID]); n > 0 {
+			cure := "start it, start an empty node at its address, or switch it off for good and run `atmirror cluster recover`"
+			if m.Addr == "" || p.seatAt(m.Addr) == 0 {
+				cure = "start it, or switch it off for good and run `atmirror cluster recover`"
+			}
+			problems = append(problems, fmt.Sprintf("%d replica groups have only two voters, and wait for %s: %s", n, m.name(), cure))
+		}
+		if n := len(minorities[m.ID]); n > 0 {
+			problems = append(problems, fmt.Sprintf("%d replica groups have lost most of their voters, and wait for %s among others: start it, or switch those off for good and run `atmirror cluster recover`", n, m.name()))
+		}
+	}
+	if len(forgotten) > 0 {
+		problems = append(problems, fmt.Sprintf("%d replica groups wait because %s may lack confirmed writes, which no other node is known to have: put the lost disks back, or tell each node to trust its disk with `atmirror cluster trust-disk`, or run `atmirror cluster recover` if no copy is left",
+			len(forgotten), strings.Join(p.names(slices.Compact(blank)...), ", ")))
+	}
+	return problems
+}
