@@ -14,10 +14,7 @@ import (
 )
 
 // Config registers the app. Raise the version when keys.go, links.go or normal.go change.
-var Config = atmirror.AppConfig{Name: "backlinks", Version: 2, App: app{usualGathered}, ActiveOnly: true, Previous: &version1, ClusterVersion: 6}
-
-// A mirror answers from version1 until its cluster's version is raised, and it has built the present one.
-var version1 = atmirror.AppConfig{Name: "backlinks", Version: 1, App: firstApp{}, ActiveOnly: true}
+var Config = atmirror.AppConfig{Name: "backlinks", Version: 2, App: app{usualGathered}, ActiveOnly: true}
 
 const usualGathered = 1 << 18
 
@@ -40,20 +37,7 @@ type app struct {
 }
 
 func (a app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.Batch) error {
-	a.apply(change, batch, spelling{})
-	return nil
-}
-
-type firstApp struct{}
-
-func (firstApp) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.Batch) error {
-	app{usualGathered}.apply(change, batch, spelling{onlyLowered: true})
-	return nil
-}
-
-func (a app) apply(change *atmirror.Change, batch *atmirror.Batch, s spelling) {
 	w := writer{batch: batch, did: change.DID, isFirst: change.Since == 0, isLast: change.Kind == atmirror.Withdraw || change.Kind == atmirror.Purge}
-	w.spelling = s
 	for op := range change.Ops {
 		if op.Action != atmirror.Create {
 			w.gather(op, op.Old, -1)
@@ -69,6 +53,7 @@ func (a app) apply(change *atmirror.Change, batch *atmirror.Batch, s spelling) {
 		}
 	}
 	w.flush()
+	return nil
 }
 
 // writer holds one change's work.

@@ -24,16 +24,9 @@ type list [11]byte
 
 func (l list) compare(other list) int { return bytes.Compare(l[:], other[:]) }
 
-// spelling is how a version of the app spells a link.
-type spelling struct{ onlyLowered bool }
-
 // listOf uses buf for the text that it hashes.
-func (s spelling) listOf(buf *[]byte, subject, source []byte) list {
-	if s.onlyLowered {
-		*buf = appendLowered((*buf)[:0], subject)
-	} else {
-		*buf = appendNormal((*buf)[:0], subject)
-	}
+func listOf(buf *[]byte, subject, source []byte) list {
+	*buf = appendNormal((*buf)[:0], subject)
 	*buf = append(append(*buf, ' '), source...) // No subject has a space.
 	sum := sha256.Sum256(*buf)
 	return list(sum[:])
@@ -68,7 +61,6 @@ func isSearched(source []byte) bool {
 
 // finder keeps its buffers from one record to the next.
 type finder struct {
-	spelling
 	found       []list
 	source, buf []byte
 }
@@ -85,7 +77,7 @@ func (f *finder) listsOf(collection, rkey string, record atmirror.Record) []list
 
 func (f *finder) note(text, source []byte) {
 	if isLink(text) {
-		f.found = append(f.found, f.listOf(&f.buf, text, source))
+		f.found = append(f.found, listOf(&f.buf, text, source))
 	}
 }
 

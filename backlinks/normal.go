@@ -90,15 +90,3 @@ func withoutDots(path []byte) []byte {
 	}
 	return out
 }
-
-// appendLowered is version 1's spelling. It disregards only the case of a scheme, and of a web address's host.
-func appendLowered(dst, link []byte) []byte {
-	dst = append(dst, link...)
-	scheme, rest, _ := bytes.Cut(dst[len(dst)-len(link):], []byte(":"))
-	toLower(scheme)
-	if after, ok := bytes.CutPrefix(rest, []byte("//")); ok && (string(scheme) == "https" || string(scheme) == "http") {
-		host, _ := cutBefore(after, "/?#")
-		toLower(host[bytes.LastIndexByte(host, '@')+1:])
-	}
-	return dst
-}

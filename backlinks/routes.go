@@ -52,18 +52,7 @@ func (s service) handler(method func(request) (any, error)) httpjson.Handler {
 		case !s.engine.Collections(r.Context()).Has(collection):
 			return nil, fmt.Errorf("%w: %s", atmirror.ErrNotKept, collection)
 		}
-		var reply any
-		for used := -1; ; { // Another version may take over meanwhile, with another name for the list.
-			version, err := s.reader.Version(r.Context())
-			if err != nil || version == used {
-				return reply, err
-			}
-			used = version
-			l := spelling{onlyLowered: version == version1.Version}.listOf(new([]byte), subject, source)
-			if reply, err = method(request{r, l, collection}); err != nil {
-				return nil, err
-			}
-		}
+		return method(request{r, listOf(new([]byte), subject, source), collection})
 	})
 }
 

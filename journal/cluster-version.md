@@ -1,6 +1,6 @@
 # A cluster version
 
-Base: 9139854be618
+Base: 886c3343
 
 `scenarios/upgrade/run.sh` builds that commit, and upgrades a cluster from it to the checkout.
 

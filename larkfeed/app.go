@@ -14,7 +14,6 @@ package larkfeed
 
 import (
 	"context"
-	"iter"
 
 	"github.com/larkfeed/atmirror"
 )
@@ -28,19 +27,10 @@ const (
 )
 
 // Config registers the app. Raise the version when keys.go or words.go change.
-var Config = atmirror.AppConfig{Name: "larkfeed", Version: 4, App: present, ActiveOnly: true, Previous: &version3}
+var Config = atmirror.AppConfig{Name: "larkfeed", Version: 4, App: atmirror.AppFunc(apply), ActiveOnly: true}
 
-var present = app{listsReactions: true, countsAccounts: true, terms: terms}
-
-type app struct {
-	listsReactions bool
-	// countsAccounts has an account count once for a post or another account, whatever number of records it has. Trends need it.
-	countsAccounts bool
-	terms          func(text string) iter.Seq[string]
-}
-
-func (a app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.Batch) error {
-	w := writer{app: a, batch: batch, change: change, key: make([]byte, 0, 64)}
+func apply(_ context.Context, change *atmirror.Change, batch *atmirror.Batch) error {
+	w := writer{batch: batch, change: change, key: make([]byte, 0, 64)}
 	for op := range change.Ops {
 		collection, rkey := op.Collection(), op.RKey()
 		if op.Action != atmirror.Create {
@@ -55,9 +45,8 @@ func (a app) Apply(_ context.Context, change *atmirror.Change, batch *atmirror.B
 	return nil
 }
 
-// writer holds the scratch space of one change.
+// writer holds the scratch space of one change. An account counts once for a post or another account, whatever number of records it has.
 type writer struct {
-	app
 	batch      *atmirror.Batch
 	change     *atmirror.Change
 	key, entry []byte
@@ -83,11 +72,8 @@ func (w *writer) record(collection, rkey string, record atmirror.Record, delta i
 		w.reaction(repostTag, rkey, record, delta)
 	case follows:
 		if did, ok := record.Text("subject"); ok {
-			if w.key = w.accountKey(w.key[:0], did); w.countsAccounts {
-				w.follow(delta)
-			} else {
-				w.batch.Add(w.key, delta)
-			}
+			w.key = accountKey(w.key[:0], did)
+			w.follow(delta)
 		}
 	case posts:
 		w.post(rkey, record, delta)
@@ -96,13 +82,10 @@ func (w *writer) record(collection, rkey string, record atmirror.Record, delta i
 
 func (w *writer) reaction(tag byte, rkey string, record atmirror.Record, delta int64) {
 	if uri, ok := record.Text("subject", "uri"); ok {
-		if w.key = w.postKey(w.key[:0], tag, uri); w.countsAccounts {
-			w.votes = append(w.votes, vote{postCounter(w.key), w.mayBePacked(uri), int32(delta)})
-			if delta > 0 {
-				w.noteRecent(postCounter(w.key), uri, parseTID(rkey))
-			}
-		} else {
-			w.batch.Add(w.key, delta)
+		w.key = postKey(w.key[:0], tag, uri)
+		w.votes = append(w.votes, vote{postCounter(w.key), w.mayBePacked(uri), int32(delta)})
+		if delta > 0 {
+			w.noteRecent(postCounter(w.key), uri, parseTID(rkey))
 		}
 		w.list(rkey, delta)
 	}
@@ -110,10 +93,8 @@ func (w *writer) reaction(tag byte, rkey string, record atmirror.Record, delta i
 
 // list enters a record in the list of reactions that goes with the counter in w.key.
 func (w *writer) list(rkey string, delta int64) {
-	if w.listsReactions {
-		w.entry = appendRKey(reactionPrefix(w.entry[:0], w.key), rkey)
-		w.index(w.entry, delta)
-	}
+	w.entry = appendRKey(reactionPrefix(w.entry[:0], w.key), rkey)
+	w.index(w.entry, delta)
 }
 
 func (w *writer) index(key []byte, delta int64) {
@@ -126,13 +107,13 @@ func (w *writer) index(key []byte, delta int64) {
 
 func (w *writer) post(rkey string, record atmirror.Record, delta int64) {
 	text, _ := record.Text("text")
-	w.hashes = wordHashes(w.hashes[:0], w.terms(text))
+	w.hashes = wordHashes(w.hashes[:0], terms(text))
 	for _, hash := range w.hashes {
 		w.key = indexKey(w.key[:0], hash, rkey)
 		w.index(w.key, delta)
 	}
-	if uri, ok := record.Text("reply", "parent", "uri"); ok && w.listsReactions {
-		w.key = w.postKey(w.key[:0], replyTag, uri)
+	if uri, ok := record.Text("reply", "parent", "uri"); ok {
+		w.key = postKey(w.key[:0], replyTag, uri)
 		w.batch.Add(w.key, delta)
 		w.list(rkey, delta)
 	}

@@ -68,12 +68,12 @@ func (s service) counts(r *http.Request) (any, error) {
 	return s.count(r.Context(), asked)
 }
 
-func (asked subjects) keys(a app) (keys [][]byte) {
+func (asked subjects) keys() (keys [][]byte) {
 	for _, uri := range asked.Posts {
-		keys = append(keys, a.postKey(nil, likeTag, uri), a.postKey(nil, repostTag, uri))
+		keys = append(keys, postKey(nil, likeTag, uri), postKey(nil, repostTag, uri))
 	}
 	for _, did := range asked.Accounts {
-		keys = append(keys, a.accountKey(nil, did))
+		keys = append(keys, accountKey(nil, did))
 	}
 	for _, collection := range asked.Collections {
 		keys = append(keys, collectionKey(nil, collection))
@@ -89,7 +89,7 @@ func (s service) count(ctx context.Context, asked subjects) (counts, error) {
 	}
 	byDID := subjects{names[:len(asked.Posts)], names[len(asked.Posts):], asked.Collections}
 	kept := s.engine.Collections(ctx) // First, so that the read notices any change which this has seen.
-	sums, err := inOneVersion(ctx, s.reader, func(a app) ([]int64, error) { return s.reader.Sum(ctx, byDID.keys(a)) })
+	sums, err := s.reader.Sum(ctx, byDID.keys())
 	if err != nil {
 		return counts{}, err
 	}

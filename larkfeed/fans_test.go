@@ -73,21 +73,3 @@ func TestAnAccountCountsOnceHoweverOftenItLikesOrReposts(t *testing.T) {
 		fan.SetStatus("active")
 	}
 }
-
-func TestAnUpgradeTurnsRecordsIntoAccounts(t *testing.T) {
-	t.Parallel()
-	m, uri := apptest.Start(t, withApp(version3)), postURI(alice, someTID)
-	for _, name := range []string{"bob", "bob", "cat"} {
-		m.Account(name).Create(likes, about(uri))
-	}
-	requireLikes := func(want count) {
-		t.Helper()
-		require.Equal(t, want, get[counts](t, m, "/larkfeed/counts", url.Values{"post": {uri}}).Posts[uri].Likes)
-		page := get[reactionPage](t, m, "/larkfeed/reactions", url.Values{"post": {uri}})
-		require.Equal(t, want, page.Totals["like"])
-		require.Len(t, page.Reactions, 3)
-	}
-	requireLikes(3)
-	m.Restart(withApp(Config))
-	requireLikes(2)
-}

@@ -6,12 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/apptest"
 )
 
 func TestAnAccountIsOneFollowerHoweverOftenItFollows(t *testing.T) {
 	t.Parallel()
-	m := apptest.Start(t, withApp(*Config.Previous))
+	m := apptest.Start(t, withApp(atmirror.AppConfig{Name: Config.Name, Version: 1, App: Config.App}))
 	ann, bob, cat := m.Account("ann"), m.Account("bob"), m.Account("cat")
 	ofAnn := map[string]string{"subject": ann.DID}
 	requireFollowers := func(wantAnn, wantCat count) {

@@ -41,10 +41,10 @@ func collectionKey(dst []byte, collection string) []byte {
 }
 
 // accountKey has a did:web in full, so that a ranking can name it. Zeros make that longer than any packed key.
-func (a app) accountKey(dst []byte, did string) []byte {
+func accountKey(dst []byte, did string) []byte {
 	if key, ok := appendPLC(append(dst, followerTag), did); ok {
 		return key
-	} else if a.countsAccounts && strings.HasPrefix(did, "did:web:") && len(did) < maxItemBytes {
+	} else if strings.HasPrefix(did, "did:web:") && len(did) < maxItemBytes {
 		return append(append(append(dst, followerTag), make([]byte, plcBytes)...), did...)
 	}
 	return hashedKey(dst, followerTag, did)
@@ -62,10 +62,7 @@ func unpackAccount(key []byte) string {
 // the URI's hash, and then the kind, which puts the three side by side. Among five billion posts, the odds that two share one are 1 in 3 million.
 type postCounter [11]byte
 
-func (a app) postKey(dst []byte, tag byte, uri string) []byte {
-	if !a.countsAccounts {
-		return packedPostKey(dst, tag, uri)
-	}
+func postKey(dst []byte, tag byte, uri string) []byte {
 	sum := sha256.Sum256([]byte(uri))
 	key := postCounter(sum[:])
 	key[0] |= 0x80                               // No tag is as high.

@@ -34,7 +34,7 @@ func FuzzPostKey(f *testing.F) {
 
 func TestUsualKeysAreShort(t *testing.T) {
 	require.Len(t, packedPostKey(nil, likeTag, postURI(alice, someTID)), 24)
-	require.Len(t, present.accountKey(nil, alice), 16)
+	require.Len(t, accountKey(nil, alice), 16)
 	require.Len(t, indexKey(nil, 1, someTID), 12)
 	for _, rkey := range []string{someTID, "self", "2222222222222", "zzzzzzzzzzzzz"} {
 		require.Equal(t, rkey, indexedRKey(indexKey(nil, 1, rkey)))

@@ -65,15 +65,10 @@ func (s service) reactions(r *http.Request) (any, error) {
 		return nil, err
 	}
 	uri = uris[0]
-	page, err := inOneVersion(ctx, s.reader, func(a app) (page reactionPage, err error) {
-		if !a.listsReactions {
-			return page, atmirror.ErrLoading
-		}
-		if page, err = s.listReactions(ctx, a, uri, kinds, after, limit); err == nil {
-			page.Totals, err = s.totalReactions(ctx, a, uri)
-		}
-		return page, err
-	})
+	page, err := s.listReactions(ctx, uri, kinds, after, limit)
+	if err == nil {
+		page.Totals, err = s.totalReactions(ctx, uri)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -88,10 +83,10 @@ func (s service) reactions(r *http.Request) (any, error) {
 }
 
 // listReactions reads the lists of all the kinds as one.
-func (s service) listReactions(ctx context.Context, a app, uri string, kinds []reactionKind, after []byte, limit int) (page reactionPage, err error) {
+func (s service) listReactions(ctx context.Context, uri string, kinds []reactionKind, after []byte, limit int) (page reactionPage, err error) {
 	prefixes := make([]atmirror.Key, len(kinds))
 	for i, kind := range kinds {
-		prefixes[i].Key = reactionPrefix(nil, a.postKey(nil, kind.tag, uri))
+		prefixes[i].Key = reactionPrefix(nil, postKey(nil, kind.tag, uri))
 	}
 	split := func(e atmirror.IndexEntry) (kind int, packedRKey []byte) {
 		kind = slices.IndexFunc(prefixes, func(p atmirror.Key) bool { return bytes.HasPrefix(e.Key, p.Key) })
@@ -137,10 +132,10 @@ func (s service) listReactions(ctx context.Context, a app, uri string, kinds []r
 // justAbove returns the place from which a scan in reverse begins with an entry.
 func justAbove(cursor []byte) []byte { return append(slices.Clone(cursor), 0) }
 
-func (s service) totalReactions(ctx context.Context, a app, uri string) (map[string]count, error) {
+func (s service) totalReactions(ctx context.Context, uri string) (map[string]count, error) {
 	var keys [][]byte
 	for _, kind := range reactionKinds {
-		keys = append(keys, a.postKey(nil, kind.tag, uri))
+		keys = append(keys, postKey(nil, kind.tag, uri))
 	}
 	sums, err := s.reader.Sum(ctx, keys)
 	totals, kept := map[string]count{}, s.engine.Collections(ctx)

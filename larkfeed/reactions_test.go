@@ -12,7 +12,6 @@ import (
 
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/apptest"
-	"github.com/larkfeed/atmirror/httpjson"
 )
 
 func withApp(app atmirror.AppConfig) atmirror.Config {
@@ -98,19 +97,6 @@ func TestAPageOfLargeRepliesEndsEarly(t *testing.T) {
 	page := get[reactionPage](t, m, "/larkfeed/reactions", url.Values{"post": {uri}})
 	require.Len(t, page.Reactions, 5)
 	require.Len(t, get[reactionPage](t, m, "/larkfeed/reactions", url.Values{"post": {uri}, "cursor": {page.Cursor}}).Reactions, 2)
-}
-
-func TestAnUpgradeListsEarlierReactions(t *testing.T) {
-	t.Parallel()
-	m := apptest.Start(t, withApp(version1))
-	uri := postURI(apptest.DID("unknown"), someTID)
-	like := m.Account("bob").Create(likes, about(uri))
-	var refusal httpjson.Error
-	require.Equal(t, http.StatusServiceUnavailable, m.Get("/larkfeed/reactions?post="+uri, &refusal))
-	require.Equal(t, atmirror.ErrLoading.Error(), refusal.Message)
-
-	m.Restart(withApp(Config))
-	require.Equal(t, []string{like}, reactionsTo(t, m, uri, ""))
 }
 
 func TestAnAccountSaysWhetherItHasOlderPosts(t *testing.T) {

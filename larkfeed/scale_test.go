@@ -21,7 +21,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
-	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/sim/repo"
 	"github.com/larkfeed/atmirror/sim/wire"
 )
@@ -159,7 +158,7 @@ func (nowhere) Writes() (*store.Writes, error) { return store.Shard(0).NewWrites
 func (w *workload) cpuWithoutAStore(b *testing.B) float64 {
 	trial, before := &workload{world: w.world, app: w.app}, measure(b)
 	require.NoError(b, trial.load(min(w.total, 3e6), func(_ int, _ string, load firstLoad) error {
-		draft, packer, packs := layers.NewDraft(0, 1, nowhere{}), store.NewPacker(1, version.Newest), store.Shard(0).NewWrites()
+		draft, packer, packs := layers.NewDraft(0, 1, nowhere{}), store.NewPacker(1), store.Shard(0).NewWrites()
 		defer draft.Close()
 		defer packer.Close()
 		return load(layers.Space{App: modelApp}, draft, func(e atp.Entry) { packer.Add(packs, e) })
@@ -189,7 +188,7 @@ func (w *workload) timeReads(b *testing.B, s *modelStore) string {
 	count := each(2000/s.shards, func() func(store.View) {
 		uri := string(sample(repo.Like).Subject)
 		return func(v store.View) {
-			_, err := layers.Sums(v, modelApp, [][]byte{present.postKey(nil, likeTag, uri), present.postKey(nil, repostTag, uri)})
+			_, err := layers.Sums(v, modelApp, [][]byte{postKey(nil, likeTag, uri), postKey(nil, repostTag, uri)})
 			require.NoError(b, err)
 		}
 	})

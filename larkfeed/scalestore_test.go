@@ -21,7 +21,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // modelStore does to the store what the shards' leaders and their replicas do between them.
@@ -120,7 +119,7 @@ func (s *modelStore) change(number int, did string, load firstLoad) error {
 	shard := store.Shard(number % s.shards)
 	state := actor.State{ID: uint32(number/s.shards + 1), Copy: s.ids.Add(1), Rev: 1, Root: verify.EmptyRoot, Commit: strings.Repeat(did, 6)}
 	c := &modelChange{s, shard.NewWrites()}
-	draft, packer := layers.NewDraft(shard, state.ID, c), store.NewPacker(state.Copy, version.Newest)
+	draft, packer := layers.NewDraft(shard, state.ID, c), store.NewPacker(state.Copy)
 	defer draft.Close()
 	defer packer.Close()
 	err := load(layers.Space{App: modelApp, Repo: state.ID}, draft, func(e atp.Entry) {

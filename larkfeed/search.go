@@ -2,7 +2,6 @@ package larkfeed
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -78,9 +77,7 @@ func (s service) search(r *http.Request) (any, error) {
 	if !s.engine.Collections(r.Context()).Has(posts) {
 		return nil, fmt.Errorf("%w: %s", atmirror.ErrNotKept, posts)
 	}
-	if q.indexed, err = s.indexedAs(r.Context(), text); err != nil {
-		return nil, err
-	}
+	q.indexed = soughtTerms(distinctWords(text))
 	word, after, err := decodeCursor(r.URL.Query().Get("cursor"), 1)
 	if err != nil || word != nil && int(word[0]&^inAllSpellings) >= len(q.indexed) {
 		return nil, errBadCursor
@@ -98,22 +95,10 @@ func (s service) search(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if now, err := s.indexedAs(r.Context(), text); err != nil || !slices.Equal(now, q.indexed) {
-		return nil, cmp.Or(err, atmirror.ErrLoading) // An upgrade has just replaced the index.
-	}
 	if !r.URL.Query().Has("start") {
 		found.Start = ""
 	}
 	return found, nil
-}
-
-// indexedAs returns a query's words as the version that answers has them.
-func (s service) indexedAs(ctx context.Context, text string) ([]string, error) {
-	version, err := s.reader.Version(ctx)
-	if err == nil && version <= version3.Version {
-		return earlierTerms(version, text)
-	}
-	return soughtTerms(distinctWords(text)), err
 }
 
 func (s service) walk(ctx context.Context, q query, word int, after []byte, limit int) (results, error) {

@@ -2,14 +2,12 @@ package larkfeed
 
 import (
 	"encoding/json"
-	"net/http"
 	"net/url"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/apptest"
-	"github.com/larkfeed/atmirror/httpjson"
 )
 
 // searchAll returns the texts that a query finds, from pages of a size.
@@ -27,7 +25,7 @@ func searchAll(t *testing.T, m *apptest.Mirror, q, limit string) (texts []string
 
 func TestSearchFindsWordsInAnyScriptAndSpelling(t *testing.T) {
 	t.Parallel()
-	m := apptest.Start(t, withApp(*Config.Previous))
+	m := apptest.Start(t, withApp(Config))
 	bob := m.Account("bob")
 	found := map[string][]string{
 		"今日は東京で雨が降っています。でも明日はきっとよく晴れるでしょうと彼女は言いました": {"東京", "雨", "雨 今日", "雨か\u3099", "でも明日はきっとよく晴れるでしょうと彼女は言いました"},
@@ -44,8 +42,6 @@ func TestSearchFindsWordsInAnyScriptAndSpelling(t *testing.T) {
 	for text := range found {
 		bob.Create(posts, map[string]string{"text": text})
 	}
-	status := m.Get("/larkfeed/search?q="+url.QueryEscape("東京"), new(httpjson.Error))
-	m.Restart(withApp(Config))
 	for text, queries := range found {
 		for _, q := range queries {
 			require.Equal(t, []string{text}, searchAll(t, m, q, "25"), q)
@@ -54,7 +50,6 @@ func TestSearchFindsWordsInAnyScriptAndSpelling(t *testing.T) {
 	for _, q := range []string{"京東", "東京都", "今日はきっと", "雨か", "นี", "phone", "cafe"} {
 		require.Empty(t, searchAll(t, m, q, "25"), q)
 	}
-	require.Equal(t, http.StatusServiceUnavailable, status, "the old index cannot answer that")
 }
 
 func TestAKeyFromTheFutureComesLast(t *testing.T) {

@@ -81,7 +81,7 @@ func (w *writer) leaveTrends() {
 	tags := map[string]byte{likes: likeTag, reposts: repostTag}
 	for op := range w.change.Ops {
 		if uri, ok := op.Old.Text("subject", "uri"); ok && tags[op.Collection()] != 0 {
-			counter := postCounter(w.postKey(w.key[:0], tags[op.Collection()], uri))
+			counter := postCounter(postKey(w.key[:0], tags[op.Collection()], uri))
 			if lapses, hasLeft := w.left[counter]; hasLeft {
 				w.batch.AddUntil(trendKey(uri), -1, atMinute(lapses))
 				delete(w.left, counter)
@@ -90,14 +90,9 @@ func (w *writer) leaveTrends() {
 	}
 }
 
-// ranked is Reader.Top, but has no error and no time while the ranking, or the version that has it, is being made.
+// ranked is Reader.Top, but has no error and no time while the ranking is being made.
 func (s service) ranked(ctx context.Context, ranking atmirror.Ranking) (atmirror.Top, error) {
-	top, err := inOneVersion(ctx, s.reader, func(a app) (atmirror.Top, error) {
-		if !a.countsAccounts {
-			return atmirror.Top{}, atmirror.ErrNotRanked
-		}
-		return s.reader.Top(ctx, ranking)
-	})
+	top, err := s.reader.Top(ctx, ranking)
 	if errors.Is(err, atmirror.ErrNotRanked) {
 		err = nil
 	}

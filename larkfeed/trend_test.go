@@ -68,6 +68,6 @@ func TestTheMostFollowedAreActiveAccounts(t *testing.T) {
 	bob.SetStatus("takendown")
 	require.Equal(t, []followedAccount{{ann.DID, 1}}, leaders())
 	for _, did := range []string{alice, "did:web:a.b.com", "did:web:example.com"} {
-		require.Equal(t, did, unpackAccount(present.accountKey(nil, did)))
+		require.Equal(t, did, unpackAccount(accountKey(nil, did)))
 	}
 }

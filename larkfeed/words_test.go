@@ -16,21 +16,16 @@ func TestAWordKeepsItsCombiningMarks(t *testing.T) {
 	require.Equal(t, []string{"हिन्दी", "தமிழ்"}, hashtags(text))
 }
 
-func TestSearchTellsWordsApartByTheirMarksBeforeAndAfterAnUpgrade(t *testing.T) {
+func TestSearchTellsWordsApartByTheirMarks(t *testing.T) {
 	t.Parallel()
-	m := apptest.Start(t, withApp(version2))
+	m := apptest.Start(t, withApp(Config))
 	bob := m.Account("bob")
 	hindi, holi := bob.Create(posts, `{"text": "#हिन्दी"}`), bob.Create(posts, `{"text": "#होली"}`)
-	check := func() {
-		for q, want := range map[string][]string{"#हिन्दी": {hindi}, "होली": {holi}, "#ह": nil} {
-			var got []string
-			for _, p := range get[results](t, m, "/larkfeed/search", url.Values{"q": {q}}).Posts {
-				got = append(got, p.URI)
-			}
-			require.Equal(t, want, got, q)
+	for q, want := range map[string][]string{"#हिन्दी": {hindi}, "होली": {holi}, "#ह": nil} {
+		var got []string
+		for _, p := range get[results](t, m, "/larkfeed/search", url.Values{"q": {q}}).Posts {
+			got = append(got, p.URI)
 		}
+		require.Equal(t, want, got, q)
 	}
-	check()
-	m.Restart(withApp(Config))
-	check()
 }

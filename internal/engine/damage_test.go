@@ -26,7 +26,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
-	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -105,7 +104,7 @@ func (w *world) falsify(did, path string, record atp.Record) {
 	w.onDisk(did, func(v store.View) error {
 		s, err := v.State(did)
 		writes := v.Shard.NewWrites()
-		writes.PutOp(s.Copy, op, version.Newest)
+		writes.PutOp(s.Copy, op)
 		batch := w.node.db.NewBatch()
 		return errors.Join(err, batch.SetRepr(writes.Repr()), batch.Commit(pebble.NoSync))
 	})

@@ -91,7 +91,7 @@ func (l *Leader) fold(did string, minRows int) error {
 		if err := l.log.Wait(l.ctx, last); err != nil {
 			return err
 		}
-		step, err := l.view.Fold(copyID, from, minRows, l.log.Version())
+		step, err := l.view.Fold(copyID, from, minRows)
 		if err != nil {
 			return err
 		}

@@ -193,7 +193,7 @@ func TestCopiesThatAnEarlierReleaseMisreadHealWithoutTheirHost(t *testing.T) {
 				s.commit(oddDID, c.write)
 				if s.lead(); len(c.write.Record) == len(someCID) {
 					w := s.Shard.NewWrites() // Without the escape, it has the bytes of a CID alone.
-					w.PutOp(s.state(oddDID).Copy, atp.Op{Action: atp.Create, Path: oddPath, CID: someCID}, version.First)
+					w.PutOp(s.state(oddDID).Copy, atp.Op{Action: atp.Create, Path: oddPath, CID: someCID})
 					require.NoError(t, w.CommitLocally(s.env.DB))
 				}
 				c.then(s)

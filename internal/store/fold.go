@@ -22,16 +22,15 @@ type Fold struct {
 	// Left counts the rows that were passed over.
 	Left int
 
-	copy    uint64
-	version int
-	packs   *Writes
-	rows    []kv.Row
+	copy  uint64
+	packs *Writes
+	rows  []kv.Row
 }
 
 // Fold prepares a step for the rows from a path on. It passes over a pack with
 // fewer than minRows rows on it, since one row costs as much to fold as a hundred.
-func (v View) Fold(copyID uint64, from string, minRows, version int) (*Fold, error) {
-	f := &Fold{copy: copyID, version: version, packs: v.Shard.NewWrites()}
+func (v View) Fold(copyID uint64, from string, minRows int) (*Fold, error) {
+	f := &Fold{copy: copyID, packs: v.Shard.NewWrites()}
 	rd := reading{view: v}
 	err := f.prepare(&rd, from, minRows)
 	return f, errors.Join(err, rd.close())
@@ -74,7 +73,7 @@ func (f *Fold) prepare(rd *reading, from string, minRows int) error {
 
 // rewrite packs a pack's records again with the rows that lie on it.
 func (f *Fold) rewrite(base, top []kv.Row) {
-	packer := NewPacker(f.copy, f.version)
+	packer := NewPacker(f.copy)
 	defer packer.Close()
 	merged := overlay(sliceCursor(base), sliceCursor(top), false)
 	for r, ok := merged(); ok; r, ok = merged() {

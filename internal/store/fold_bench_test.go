@@ -14,7 +14,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/storetest"
 	"github.com/larkfeed/atmirror/internal/verify"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // BenchmarkLayouts stores the same repos as a fetch would, as commits would, and
@@ -39,12 +38,12 @@ func BenchmarkLayouts(b *testing.B) {
 			for ops := range inOrderOfWriting(entries, 512) {
 				d.Write(func(w *store.Writes) {
 					for _, e := range ops {
-						w.PutOp(id, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record}, version.Newest)
+						w.PutOp(id, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record})
 					}
 				})
 				for from, more := "", layout == "folded" && len(ops) >= 16; more; more = from != "" {
 					began := time.Now()
-					step, err := d.Fold(id, from, 1, version.Newest)
+					step, err := d.Fold(id, from, 1)
 					require.NoError(b, err)
 					w := d.Shard.NewWrites()
 					step.WriteTo(w, nil)

@@ -11,7 +11,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/storetest"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // watched is a store that calls a function before each iterator is made.
@@ -31,13 +30,13 @@ func TestAFoldOutlivesItsCopy(t *testing.T) {
 		d, reads := storetest.NewDisk(t, 0), 0
 		record := atp.Record{0xa0}
 		d.Write(func(w *store.Writes) {
-			w.PutOp(1, atp.Op{Action: atp.Create, Path: "a.b.c/d", CID: atp.SumCID(atp.CodecCBOR, record), Record: record}, version.Newest)
+			w.PutOp(1, atp.Op{Action: atp.Create, Path: "a.b.c/d", CID: atp.SumCID(atp.CodecCBOR, record), Record: record})
 		})
 		step, err := store.View{d.Shard, watched{d.DB, func() {
 			if reads++; reads == deleteAt+1 {
 				d.Write(func(w *store.Writes) { require.NoError(t, w.DeleteCopy(d.View, 1)) })
 			}
-		}}}.Fold(1, "", 1, version.Newest)
+		}}}.Fold(1, "", 1)
 		require.NoError(t, err)
 		require.Greater(t, reads, deleteAt)
 		require.LessOrEqual(t, reads, 2, "a further read needs a case of its own")
@@ -51,7 +50,7 @@ func TestAFoldPassesOverPacksWithFewRows(t *testing.T) {
 	put := func(w *store.Writes, path string) {
 		e := d.Entry(path)
 		m[path] = e
-		w.PutOp(storetest.CopyID, atp.Op{Action: atp.Create, Path: path, CID: e.CID, Record: e.Record}, version.Newest)
+		w.PutOp(storetest.CopyID, atp.Op{Action: atp.Create, Path: path, CID: e.CID, Record: e.Record})
 	}
 	for i := range 5000 {
 		path := fmt.Sprintf("app.test.a/%05d", i)
@@ -67,7 +66,7 @@ func TestAFoldPassesOverPacksWithFewRows(t *testing.T) {
 		}
 	})
 	for _, want := range []struct{ minRows, left int }{{16, 2}, {1, 0}} {
-		step, err := d.Fold(storetest.CopyID, "", want.minRows, version.Newest)
+		step, err := d.Fold(storetest.CopyID, "", want.minRows)
 		require.NoError(t, err)
 		d.Write(func(w *store.Writes) { step.WriteTo(w, nil) })
 		require.Empty(t, step.Next)

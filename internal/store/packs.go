@@ -87,11 +87,11 @@ type Packer struct {
 
 var packers = sync.Pool{New: func() any { return &Packer{writer: pack.NewWriter()} }}
 
-// NewPacker returns a packer for a copy, which writes in a cluster version. Close it.
-func NewPacker(copyID uint64, version int) *Packer {
+// NewPacker returns a packer for a copy. Close it.
+func NewPacker(copyID uint64) *Packer {
 	p := packers.Get().(*Packer)
 	p.copy = copyID
-	p.writer.Reset(version)
+	p.writer.Reset()
 	return p
 }
 

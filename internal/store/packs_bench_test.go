@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"bytes"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +9,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
-	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -32,16 +30,10 @@ func simulated(b *testing.B) (repos [][]atp.Entry, records int) {
 
 func BenchmarkPacks(b *testing.B) {
 	repos, records := simulated(b)
-	for v := version.Oldest; v <= version.Newest; v++ {
-		b.Run(strconv.Itoa(v), func(b *testing.B) { benchmarkPacks(b, repos, records, v) })
-	}
-}
-
-func benchmarkPacks(b *testing.B, repos [][]atp.Entry, records, v int) {
 	pack := func() *store.Writes {
 		w := store.Shard(0).NewWrites()
 		for i, entries := range repos {
-			p := store.NewPacker(uint64(i), v)
+			p := store.NewPacker(uint64(i))
 			for _, e := range entries {
 				p.Add(w, e)
 			}

@@ -6,7 +6,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/internal/pack"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A copy of a repo is its packs, with a row on top for each path that has
@@ -14,15 +13,11 @@ import (
 
 // PutOp writes a change to one record. An op without a record but with a CID
 // keeps the CID alone.
-func (w *Writes) PutOp(copyID uint64, op atp.Op, clusterVersion int) {
+func (w *Writes) PutOp(copyID uint64, op atp.Op) {
 	var value []byte
 	k := w.Shard.Key(kv.TagRow).U64(copyID).Str(op.Path)
-	switch e := (atp.Entry{CID: op.CID, Record: op.Record}); {
-	case op.Action == atp.Delete:
-	case clusterVersion >= version.Sixth:
-		value = summedRow(k[len(k)-len(op.Path):], e)
-	default:
-		value = appendStored(make([]byte, 0, storedLen(e)), e)
+	if op.Action != atp.Delete {
+		value = summedRow(k[len(k)-len(op.Path):], atp.Entry{CID: op.CID, Record: op.Record})
 	}
 	w.Set(k, value)
 }

@@ -12,11 +12,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
-	"github.com/larkfeed/atmirror/internal/store/internal/pack"
 	"github.com/larkfeed/atmirror/internal/store/storetest"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Commits land before, during and after each step of a fold, and are read
@@ -28,7 +26,7 @@ func TestRecordsAgreeWithAMapThroughFolds(t *testing.T) {
 			rewritten := map[string]bool{}
 			for from, more := "", true; more; {
 				d.Apply(d.Edit(m, d.Rand.IntN(busy), rewritten))
-				step, err := d.Fold(storetest.CopyID, from, 1, version.Newest)
+				step, err := d.Fold(storetest.CopyID, from, 1)
 				require.NoError(t, err)
 				pending := []*store.Writes{d.Edit(m, d.Rand.IntN(busy), rewritten), d.Shard.NewWrites()}
 				step.WriteTo(pending[1], rewritten)
@@ -58,34 +56,6 @@ func TestRecordsAgreeWithAMapThroughFolds(t *testing.T) {
 	})
 }
 
-func TestACopyStaysWholeWhileFoldsChangeItsPacksVersion(t *testing.T) {
-	storetest.EachSeed(t, 3, func(t *testing.T, d *storetest.Disk) {
-		m := d.Load(0)
-		fold := func(from string, v int) (versions []int) {
-			for more := true; more; more = from != "" {
-				step, err := d.Fold(storetest.CopyID, from, 1, v)
-				require.NoError(t, err)
-				d.Write(func(w *store.Writes) { step.WriteTo(w, nil) })
-				d.CompareCopy(m)
-				from = step.Next
-			}
-			require.NoError(t, d.ScanValues(d.Shard.Key(kv.TagPack).U64(storetest.CopyID), nil, func(_, packed []byte) error {
-				versions = append(versions, pack.Version(packed))
-				return nil
-			}))
-			return slices.Compact(versions)
-		}
-		d.Apply(d.Edit(m, 3000, map[string]bool{}))
-		require.Equal(t, []int{version.First}, fold("", version.First))
-		d.Apply(d.Edit(m, 3000, map[string]bool{}))
-		require.Equal(t, slices.Compact([]int{version.First, version.PacksInColumns}), fold("app.test.c/", version.PacksInColumns))
-		require.Equal(t, []int{version.PacksInColumns}, fold("", version.PacksInColumns))
-		d.Apply(d.Edit(m, 3000, map[string]bool{}))
-		require.Equal(t, []int{version.PacksInColumns, version.Sixth}, fold("app.test.c/", version.Newest))
-		require.Equal(t, []int{version.Sixth}, fold("", version.Newest))
-	})
-}
-
 func TestAFoldOfManyRowsComesInBoundedSteps(t *testing.T) {
 	d, m := storetest.NewDisk(t, 1), storetest.Records{}
 	m["app.test.z/last"] = d.Entry("app.test.z/last")
@@ -94,11 +64,11 @@ func TestAFoldOfManyRowsComesInBoundedSteps(t *testing.T) {
 		for i := range 3 * store.FoldRows {
 			e := d.Entry(fmt.Sprintf("app.test.%s/%d", []string{"a", "zz"}[i%2], i))
 			m[e.Path] = e
-			w.PutOp(storetest.CopyID, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record}, version.Newest)
+			w.PutOp(storetest.CopyID, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record})
 		}
 	})
 	for from, more := "", true; more; more = from != "" {
-		step, err := d.Fold(storetest.CopyID, from, 1, version.Newest)
+		step, err := d.Fold(storetest.CopyID, from, 1)
 		require.NoError(t, err)
 		d.Write(func(w *store.Writes) {
 			step.WriteTo(w, nil)
@@ -120,7 +90,7 @@ func TestCheckFindsEveryKindOfWrongCopy(t *testing.T) {
 	head, entries := repo.Commit(writes...).Commit, repo.Entries()
 	row := func(op atp.Op) func(*storetest.Disk, *store.Writes, *actor.State) {
 		return func(_ *storetest.Disk, w *store.Writes, _ *actor.State) {
-			w.PutOp(storetest.CopyID, op, version.Newest)
+			w.PutOp(storetest.CopyID, op)
 		}
 	}
 	firstPack := func(d *storetest.Disk) kv.Key {

@@ -20,7 +20,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 var (
@@ -120,7 +119,7 @@ func BenchmarkRowsAtDepth(b *testing.B) {
 			op := atp.Op{Action: atp.Create, Path: "app.bsky.feed.like/" + s[3].Rev.String(), CID: s[3].Root}
 			op.Record = fmt.Appendf(nil, "\xa3e$typerapp.bsky.feed.likegsubject\xa2ccidx;bafyrei%scurixFat://did:plc:%s/app.bsky.feed.post/3l%sicreatedAtx\x182026-09-09T19:46:02.102Z",
 				letters(m.random(35)), letters(m.random(15)), letters(m.random(5)))
-			w.PutOp(s[3].Copy, op, version.Newest)
+			w.PutOp(s[3].Copy, op)
 			w.PutChange(m.position, append(m.random(28), did+s[3].Handle+s[3].Host+op.Path+string(op.Record)...))
 			// Folds add packs, and the log is trimmed in steps.
 			if ofShard := commit / *modelShards; ofShard%200 == 0 {

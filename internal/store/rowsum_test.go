@@ -11,7 +11,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/storetest"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 func TestNoFlippedBitInAStoredRecordIsReadOrFolded(t *testing.T) {
@@ -21,15 +20,15 @@ func TestNoFlippedBitInAStoredRecordIsReadOrFolded(t *testing.T) {
 	for _, tag := range []byte{kv.TagRow, kv.TagPack} {
 		d := storetest.NewDisk(t, 0)
 		if tag == kv.TagPack {
-			p := store.NewPacker(id, version.Sixth)
+			p := store.NewPacker(id)
 			d.Write(func(w *store.Writes) { p.Add(w, atp.Entry{Path: path, CID: op.CID, Record: record}); p.Flush(w) })
 			p.Close()
 		} else {
-			d.Write(func(w *store.Writes) { w.PutOp(id, op, version.Sixth) })
+			d.Write(func(w *store.Writes) { w.PutOp(id, op) })
 		}
 		_, sound, err := d.First(d.Shard.Key(tag).U64(id), nil)
 		require.NoError(t, err)
-		d.Write(func(w *store.Writes) { w.PutOp(id, atp.Op{Action: atp.Delete, Path: "app.test.a/2"}, version.Sixth) })
+		d.Write(func(w *store.Writes) { w.PutOp(id, atp.Op{Action: atp.Delete, Path: "app.test.a/2"}) })
 		for bit := range 8 * len(sound) {
 			if tag == kv.TagRow && bit == 7 {
 				continue // It alone tells the row from one of an earlier version.
@@ -40,7 +39,7 @@ func TestNoFlippedBitInAStoredRecordIsReadOrFolded(t *testing.T) {
 
 			failures := make([]error, 4)
 			_, failures[0] = d.Record(id, path, nil)
-			_, failures[1] = d.Fold(id, "", 1, version.Sixth)
+			_, failures[1] = d.Fold(id, "", 1)
 			for _, failures[2] = range d.Records(id, "", "", false) {
 			}
 			copies := d.Copies()

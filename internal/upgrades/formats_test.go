@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -44,23 +45,21 @@ type contents struct {
 	Chosen   bool              `json:",omitempty"`
 	Labelers []string          `json:",omitempty"`
 	Replies  map[string]string // a digest of the reply to each GET
+	Rows     string            `json:",omitempty"` // a digest of the rows of a Larkfeed that this program no longer has
+	Rebuilt  string            `json:",omitempty"` // is in the paths that may fail at first, since their app is built again
 	Feed     []string          // the changes that its consumer has not acknowledged, sorted
 }
 
-// withLarkfeed runs the version of Larkfeed that the data of format 1 has, whose counts include hidden accounts.
-func withLarkfeed(dir string) atmirror.Config { return withLarkfeedVersion(dir, 1) }
+// withLarkfeed has the version of Larkfeed that the data of format 1 has.
+func withLarkfeed(dir string) atmirror.Config { return contents{Larkfeed: 1}.config(dir) }
 
-func withLarkfeedVersion(dir string, version int) atmirror.Config {
-	app := &larkfeed.Config
-	for app.Version > version {
-		app = app.Previous
-	}
-	return atmirror.Config{Dir: dir, Apps: []atmirror.AppConfig{*app}, Routes: larkfeed.Routes}
-}
-
+// config has a stand-in for a Larkfeed that is gone, so that its rows are read as those of anybody's app would be.
 func (c contents) config(dir string) atmirror.Config {
-	cfg := withLarkfeedVersion(dir, c.Larkfeed)
-	if c.AllApps {
+	cfg := atmirror.Config{Dir: dir, Apps: []atmirror.AppConfig{larkfeed.Config}, Routes: larkfeed.Routes}
+	if c.Larkfeed < larkfeed.Config.Version {
+		idle := atmirror.AppFunc(func(context.Context, *atmirror.Change, *atmirror.Batch) error { return nil })
+		cfg.Apps = []atmirror.AppConfig{{Name: "larkfeed", Version: c.Larkfeed, App: idle, ActiveOnly: c.Larkfeed > 1}}
+	} else if c.AllApps {
 		cfg = withAllApps(dir)
 	}
 	cfg.Chosen, cfg.Labelers = c.Chosen, c.Labelers
@@ -97,7 +96,7 @@ func TestRestoresAReleasedBackup(t *testing.T) {
 // Each release made its chain of the node in testdata/formats: first before the traffic, and last at the end.
 func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 	t.Parallel()
-	for _, format := range []string{"2", "3", "4", "5", "6", "6-chosen"} {
+	for _, format := range []string{"2", "3", "4", "5", "5-chosen", "6", "6-chosen"} {
 		t.Run(format, func(t *testing.T) {
 			t.Parallel()
 			chain, err := backup.OpenChain("testdata/backup-" + format + "/changes.backup")
@@ -118,7 +117,7 @@ func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 // From the fourth on, each release wrote the same chain to a bucket, whose objects are in the zip file.
 func TestRestoresAReleasedBucket(t *testing.T) {
 	t.Parallel()
-	for _, format := range []string{"4", "5", "6", "6-chosen"} {
+	for _, format := range []string{"4", "5", "5-chosen", "6", "6-chosen"} {
 		t.Run(format, func(t *testing.T) {
 			t.Parallel()
 			objects, err := zip.OpenReader("testdata/backup-" + format + "/bucket.zip")
@@ -190,8 +189,16 @@ func contentsOf(t *testing.T, fixture string) (want contents) {
 }
 
 func (c contents) requireReplies(t *testing.T, engine *atmirror.Engine) {
+	if c.Rows != "" {
+		require.Equal(t, c.Rows, larkfeedRows(t, engine))
+	}
 	for path, digest := range c.Replies {
-		require.Equal(t, digest, reply(t, engine, path), path)
+		got := reply(t, engine, path)
+		for began := time.Now(); c.Rebuilt != "" && strings.Contains(path, c.Rebuilt) && strings.HasPrefix(got, "503 ") && time.Since(began) < testenv.Patience; {
+			time.Sleep(20 * time.Millisecond)
+			got = reply(t, engine, path)
+		}
+		require.Equal(t, digest, got, path)
 	}
 }
 
@@ -257,4 +264,26 @@ func backlog(t *testing.T, engine *atmirror.Engine, atLeast int) (changes []stri
 	}
 	slices.Sort(changes)
 	return changes
+}
+
+// larkfeedRows returns a digest of the app's index and counters.
+func larkfeedRows(t *testing.T, engine *atmirror.Engine) string {
+	reader, sum, rows := engine.Reader("larkfeed"), sha256.New(), 0
+	for after, more := []byte(nil), true; more; more = after != nil {
+		entries, next, err := reader.ScanPage(t.Context(), atmirror.Range{After: after, Limit: 1000})
+		require.NoError(t, err)
+		for _, e := range entries {
+			fmt.Fprintf(sum, "%x %x %s\n", e.Key, e.Value, e.DID)
+		}
+		after, rows = next, rows+len(entries)
+	}
+	for after, more := []byte(nil), true; more; more = after != nil {
+		counters, next, err := reader.Counters(t.Context(), atmirror.Range{After: after, Limit: 1000})
+		require.NoError(t, err)
+		for _, c := range counters {
+			fmt.Fprintf(sum, "%x %d\n", c.Key, c.Value)
+		}
+		after, rows = next, rows+len(counters)
+	}
+	return fmt.Sprintf("%d %.8x", rows, sum.Sum(nil))
 }

@@ -13,11 +13,24 @@ import (
 	"github.com/larkfeed/atmirror/larkfeed"
 )
 
-func TestReleasedDataLosesItsHiddenAccountFromTheCountsAndCanBeNarrowed(t *testing.T) {
+func TestAnOldLarkfeedIsBuiltAgainAndGivesNoAnswerMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, format := range []string{"1", "2", "3"} {
+		t.Run(format, func(t *testing.T) { requireRebuilt(t, "testdata/formats/"+format) })
+	}
+}
+
+func requireRebuilt(t *testing.T, fixture string) {
 	t.Parallel()
 	const likes, posts = "app.bsky.feed.like", "app.bsky.feed.post"
-	cfg := withLarkfeed(copyNode(t, "testdata/formats/1"))
-	engine := startOffline(t.Context(), t, cfg)
+	engine := startOffline(t.Context(), t, contents{Larkfeed: larkfeed.Config.Version}.config(copyNode(t, fixture)))
+	mirrortest.Eventually(t, func(c *assert.CollectT) {
+		_, _, err := engine.Reader("larkfeed").Counters(t.Context(), atmirror.Range{})
+		if err != nil {
+			assert.ErrorIs(t, err, atmirror.ErrLoading)
+		}
+		require.NoError(c, err)
+	})
 	get := func(t require.TestingT, path string, reply any) {
 		resp, err := http.Get("http://" + engine.Addr() + path)
 		require.NoError(t, err)
@@ -45,13 +58,7 @@ func TestReleasedDataLosesItsHiddenAccountFromTheCountsAndCanBeNarrowed(t *testi
 			shown[collection] += len(records)
 		}
 	}
-	require.Greater(t, counted(t)[likes], shown[likes])
-
-	require.NoError(t, engine.Close())
-	cfg.Apps = []atmirror.AppConfig{larkfeed.Config}
-	engine = startOffline(t.Context(), t, cfg)
-	counted(t) // One version or the other answers.
-	mirrortest.Eventually(t, func(c *assert.CollectT) { require.Equal(c, shown, counted(c)) })
+	require.Equal(t, shown, counted(t), "the first answer is whole, and has no hidden account")
 
 	require.NoError(t, engine.SetCollections(t.Context(), []string{posts}))
 	shown[likes] = 0

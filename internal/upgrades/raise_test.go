@@ -10,8 +10,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
@@ -20,6 +22,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -76,4 +79,19 @@ func requireRaised(t *testing.T, engine *atmirror.Engine) {
 	var status struct{ Version cluster.VersionStatus }
 	require.NoError(t, json.NewDecoder(resp.Body).Decode(&status))
 	require.Equal(t, []int{version.Oldest, version.Oldest}, []int{status.Version.Active, status.Version.Required})
+}
+
+// Version 5 kept no trace of a track, and a recovery has only the orders to go by.
+func TestARaiseGivesOrdersToWhatWasChosenBefore(t *testing.T) {
+	t.Parallel()
+	const fixture = "testdata/formats/5-chosen"
+	engine := startOffline(t.Context(), t, contentsOf(t, fixture).config(copyNode(t, fixture)))
+	mirrortest.Eventually(t, func(c *assert.CollectT) {
+		resp, err := http.Get("http://" + engine.Addr() + "/v1/exclusions?orders=true")
+		require.NoError(c, err)
+		defer resp.Body.Close()
+		var page struct{ Orders []struct{ Status string } }
+		require.NoError(c, json.NewDecoder(resp.Body).Decode(&page))
+		require.Equal(c, slices.Repeat([]struct{ Status string }{{"added"}}, 10), page.Orders, "of twelve, one was erased and one untracked")
+	})
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Records is a repo's records by path.
@@ -223,12 +222,12 @@ func nextRev(u changelog.Update, state *actor.State) atp.Rev {
 func Store(u changelog.Update, state *actor.State, rev atp.Rev, ops []atp.Op) {
 	if state.Rev = rev; state.Loaded() {
 		for _, op := range ops {
-			u.PutOp(state.Copy, op, version.Newest)
+			u.PutOp(state.Copy, op)
 		}
 		return
 	}
 	state.Copy, state.Root = ahead{u}.NewRun(), atp.SumCID(atp.CodecCBOR, nil)
-	packer := store.NewPacker(state.Copy, version.Newest)
+	packer := store.NewPacker(state.Copy)
 	defer packer.Close()
 	for _, op := range ops {
 		packer.Add(u.Writes, atp.Entry{Path: op.Path, CID: op.CID, Record: op.Record})

@@ -51,14 +51,13 @@ func countRefused(record atp.Record, cid atp.CID) int64 {
 // PutOps writes ops as rows on top of a copy. It must follow the last spill. An op must have its old record if that was refused.
 func (p *Prepared) PutOps(copyID uint64, ops []atp.Op) (added actor.Counts) {
 	p.rows = ops
-	clusterVersion := p.shard.Log.Version()
 	for _, op := range ops {
 		kept := p.Keeps(op.Path)
 		if !kept {
 			op.Record = nil
 		}
 		added.Refused += countRefused(op.Record, op.CID) - countRefused(op.Old, op.Prev)
-		p.Writes.PutOp(copyID, op, clusterVersion)
+		p.Writes.PutOp(copyID, op)
 		switch op.Action {
 		case atp.Create:
 			added = added.Plus(1, kept)
@@ -71,7 +70,7 @@ func (p *Prepared) PutOps(copyID uint64, ops []atp.Op) (added actor.Counts) {
 
 // Pack writes sorted records into a new copy, and counts them.
 func (p *Prepared) Pack(copyID uint64, walk func(func(atp.Entry) error) error) (packed actor.Counts, err error) {
-	packer := store.NewPacker(copyID, p.shard.Log.Version())
+	packer := store.NewPacker(copyID)
 	defer packer.Close()
 	err = walk(func(e atp.Entry) error {
 		e = p.asKept(e)

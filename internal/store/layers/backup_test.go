@@ -17,7 +17,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/shardbackup"
 	"github.com/larkfeed/atmirror/internal/store/storetest"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // savedChain is what a chain of backups amounts to.
@@ -96,7 +95,7 @@ func rowsOf(m *layers.AppModel, tag byte) map[string]string {
 
 func foldAll(m *layers.AppModel) {
 	for from, more := "", true; more; {
-		step, err := m.Fold(storetest.CopyID, from, 1, version.Newest)
+		step, err := m.Fold(storetest.CopyID, from, 1)
 		require.NoError(m.T, err)
 		change := m.Shard.NewWrites()
 		step.WriteTo(change, nil)

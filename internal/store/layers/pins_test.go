@@ -21,9 +21,9 @@ func TestPins(t *testing.T) {
 		write(w)
 		require.NoError(t, kv.EachRow(w.Repr(), func(r kv.Row) { pins.Add(name, fmt.Sprintf("%x = %x.", r.Key, r.Value)) }))
 	}
-	for v := version.First; v <= version.Newest; v++ {
+	for v := version.Oldest; v <= version.Newest; v++ {
 		pinRows(fmt.Sprint("pack-", v), func(w *store.Writes) {
-			p := store.NewPacker(2, v)
+			p := store.NewPacker(2)
 			defer p.Close()
 			for _, e := range pinnedRecords() {
 				p.Add(w, e)
@@ -32,7 +32,7 @@ func TestPins(t *testing.T) {
 		})
 		pinRows(fmt.Sprint("rows-", v), func(w *store.Writes) {
 			for _, e := range pinnedRecords() {
-				w.PutOp(2, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record}, v)
+				w.PutOp(2, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record})
 			}
 		})
 	}

@@ -13,7 +13,8 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/version"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/internal/pack"
 )
 
 const CopyID = 0xff
@@ -50,16 +51,23 @@ func (d *Disk) Entry(path string) atp.Entry {
 	return e
 }
 
-// Pack varies the version with the entries, so that the tests which fold and back up also do so across a raise.
+// Pack leaves the checksums out of every other copy, so that the tests which fold and back up also do so with old data.
 func (d *Disk) Pack(copyID uint64, entries []atp.Entry) {
-	d.Write(func(w *store.Writes) {
-		p := store.NewPacker(copyID, []int{version.First, version.Newest}[len(entries)%2])
-		defer p.Close()
-		for _, e := range entries {
-			p.Add(w, e)
-		}
-		p.Flush(w)
-	})
+	w, p := d.Shard.NewWrites(), store.NewPacker(copyID)
+	defer p.Close()
+	for _, e := range entries {
+		p.Add(w, e)
+	}
+	if p.Flush(w); len(entries)%2 == 0 {
+		w = rewritten(w, pack.WithoutSum)
+	}
+	d.Apply(w)
+}
+
+func rewritten(w *store.Writes, change func(value []byte) []byte) *store.Writes {
+	out := w.Shard.NewWrites()
+	_ = kv.EachRow(w.Repr(), func(r kv.Row) { out.Set(r.Key, change(r.Value)) }) // It was made just now.
+	return out
 }
 
 // Load writes a copy of up to n records, between two others.
@@ -85,7 +93,11 @@ func (d *Disk) Edit(m Records, n int, touched map[string]bool) *store.Writes {
 			op = atp.Op{Action: atp.Delete, Path: e.Path}
 			delete(m, e.Path)
 		}
-		w.PutOp(CopyID, op, []int{version.First, version.Newest}[len(m)%2])
+		w.PutOp(CopyID, op)
+	}
+	const sumBytes = 5
+	if len(m)%2 == 0 { // as before version 6
+		return rewritten(w, func(row []byte) []byte { return row[min(len(row), sumBytes):] })
 	}
 	return w
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A pack is records in path order, in columns (columns.go) or in rows (rows.go). Both end with
@@ -30,14 +29,6 @@ const smallPackBytes, smallMark = 4 << 10, 0
 
 var decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(64<<20))
 
-// layoutWriter lays out one pack after another.
-type layoutWriter interface {
-	reset()
-	add(before, path, stored []byte)
-	// finish appends all but the text to dst.
-	finish(dst []byte) (start, text []byte)
-}
-
 // appendPath writes the length of the prefix that a path shares with the one before, and the rest after its length.
 func appendPath(dst, before, path []byte) []byte {
 	shared := atp.SharedPrefix(before, path)
@@ -48,9 +39,7 @@ func appendPath(dst, before, path []byte) []byte {
 type Writer struct {
 	size      int // of the records in the unfinished pack
 	last, out []byte
-	sums      bool
-	layout    layoutWriter
-	layouts   layoutWriters
+	layout    columnWriter
 	// An encoder of its own stays in the cache of the core that uses the writer.
 	encoder *zstd.Encoder
 }
@@ -65,13 +54,8 @@ func NewWriter() *Writer {
 	return &Writer{encoder: encoder}
 }
 
-// Reset drops the unfinished pack, and chooses the layout of a cluster version.
-func (w *Writer) Reset(clusterVersion int) {
-	w.layout, w.sums = w.layouts.of(clusterVersion), clusterVersion >= version.Sixth
-	w.empty()
-}
-
-func (w *Writer) empty() {
+// Reset drops the unfinished pack.
+func (w *Writer) Reset() {
 	w.last, w.size = w.last[:0], 0
 	w.layout.reset()
 }
@@ -90,13 +74,9 @@ func (w *Writer) Finish() (last, pack []byte) {
 	if w.size == 0 {
 		return nil, nil
 	}
-	if w.out = w.out[:0]; w.sums {
-		w.out = beginSum(w.out)
-	}
-	if w.out, last = w.compress(w.layout.finish(w.out)), w.last; w.sums {
-		endSum(w.out)
-	}
-	w.empty()
+	w.out, last = w.compress(w.layout.finish(beginSum(w.out[:0]))), w.last
+	endSum(w.out)
+	w.Reset()
 	return last, w.out
 }
 
@@ -145,6 +125,12 @@ func (t *packText) readPath() {
 	}
 }
 
+// readers has one for each layout.
+type readers struct {
+	rows    rowReader
+	columns columnReader
+}
+
 var idleReaders = sync.Pool{New: func() any { return new(readers) }}
 
 // Read lends fn a reader, whose errors it reports.
@@ -155,7 +141,10 @@ func Read(pack []byte, fn func(r Reader, size int)) error {
 	pack = WithoutSum(pack)
 	readers := idleReaders.Get().(*readers)
 	defer idleReaders.Put(readers)
-	r, _ := readers.of(pack)
+	var r Reader = &readers.rows
+	if bytes.HasPrefix(pack, []byte(columnsMark)) {
+		r = &readers.columns
+	}
 	size, err := r.open(pack)
 	if err != nil {
 		return err

@@ -18,10 +18,15 @@ import (
 func packAll(rows []kv.Row, v int) (packs [][]byte) {
 	w := testWriters.Get().(*Writer)
 	defer testWriters.Put(w)
-	w.Reset(v)
+	if w.Reset(); v < version.PacksInColumns && len(rows) > 0 {
+		return [][]byte{w.inRows(rows)}
+	}
 	for i, r := range rows {
 		if w.Add(r.Key, r.Value) || i == len(rows)-1 {
 			_, pack := w.Finish()
+			if v < version.Sixth {
+				pack = WithoutSum(pack)
+			}
 			packs = append(packs, bytes.Clone(pack))
 		}
 	}

@@ -1,28 +1,11 @@
 package pack
 
 import (
-	"encoding/binary"
-
 	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 )
 
 // A pack in rows is the layout up to version 4. It starts with the bits that were lifted out of its
-// records, after their length. Its text has each record's path, and its stored form as lift leaves it.
-
-type rowWriter struct {
-	text, bits []byte
-	lifter     lifter
-}
-
-func (w *rowWriter) reset() { w.text, w.bits, w.lifter.length = w.text[:0], w.bits[:0], 0 }
-
-func (w *rowWriter) add(before, path, stored []byte) {
-	w.text, w.bits = w.lifter.lift(appendPath(w.text, before, path), w.bits, stored)
-}
-
-func (w *rowWriter) finish(dst []byte) (start, text []byte) {
-	return append(binary.AppendUvarint(dst, uint64(len(w.bits))), w.bits...), w.text
-}
+// records, after their length. Its text has each record's path, and its stored form without those.
 
 type rowReader struct {
 	packText

@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 )
 
-// From version.Sixth, a pack of either layout follows sumMark and its CRC-32C.
+// A pack follows sumMark and its CRC-32C, unless it is from before version 6.
 const sumMark, sumBytes = "\x80\x00s", 4
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
