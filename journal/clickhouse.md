@@ -52,10 +52,14 @@ A client cannot make that exact, since it can see neither state:
 | Look for the rows | They are summed into others, and a batch may give a view none. No system table lists a plain MergeTree's tokens. |
 | Compare the tables' block numbers before and after | Other workers, other databases and the user's own inserts move them too. |
 | Fill the user's tables again after each crash | It reads every record, and empties tables that may hold other data. |
-| **Notice, and stop** | Chosen. |
+| **Notice, compute each view again, and insert the difference; or else stop** | Chosen. |
 
 So the sink trusts tokens only within one run of the server. A `Memory` table names the run, which needs no clock. One commit notes that name before the views are first sent a batch, and another says that they have it.
 A session that inherits a batch between the two sends it again, and looks for the name *afterwards*, since a killed sink's insert may still have been running. If the name is gone it makes the table `atmirror_check_views`, finishes its batches so that a comparison is fair, and stops for as long as that table exists.
+
+That table keeps the doubtful batches' rows. The sink runs each view's query on `records`, subtracts what its table holds, and inserts the rest, a view after the one that feeds it.
+Emptying and refilling was not built: readers would see short counts meanwhile, a late `TRUNCATE` cannot be fenced, and a view of history would lose it. For that last reason a difference is inserted only if, for every key, the batches' own rows could have caused it.
+The insert has a token for the server's run, and reads the kept rows, so a second one is dropped and a late one fails. Other engines still stop the sink.
 
 Most such stops will find nothing wrong: the insert takes many milliseconds, and the hole less than one. A sink that outlives the server knows whether its insert was answered or never left, so a restart that cuts no insert short stops nothing.
 The price is five small queries for each batch, and only where there are views. The test makes the crash's state by hand, with a mutation; no real crash was seen to hit the hole.

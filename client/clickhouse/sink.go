@@ -176,7 +176,7 @@ func (s *session) resume(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := s.db.refuseUntilChecked(ctx); err != nil {
+	if err := s.mendViews(ctx); err != nil {
 		return err
 	}
 	if err := s.sweep(ctx); err != nil || begun.Lost == nil {

@@ -16,7 +16,7 @@ import (
 // A materialized view drops a second copy of a batch by its token. But the server stores the token and the rows
 // apart, so a crash can keep either without the other, and no query shows which. Tokens are therefore
 // trusted only within one run of the server. A commit notes the run before the views are first sent a
-// batch, and another says that they have it. If the run ends in between, the sink stops until a person has looked.
+// batch, and another says that they have it. If the run ends in between, the views are mended (mend.go), or else the sink stops until a person has looked.
 
 var errCheckViews = errors.New("ClickHouse restarted while your materialized views were being sent a batch, so one of them may lack it or have it twice. " +
 	"The view records is exact: compare each with it, fill those that differ again, run DROP TABLE atmirror_check_views, and start the sink")
@@ -45,8 +45,9 @@ func (s *session) sendToViews(ctx context.Context, b batch) error {
 			return err
 		}
 	}
+	dated := slices.ContainsFunc(views, func(v view) bool { return readsDates.MatchString(v.query) })
 	for step := range b.Steps {
-		err := s.db.insertOnce(ctx, fmt.Sprintf("%s/%d", b.Token, step), `INSERT INTO changes `+b.changes(step, slices.ContainsFunc(views, readsDates.MatchString)))
+		err := s.db.insertOnce(ctx, fmt.Sprintf("%s/%d", b.Token, step), `INSERT INTO changes `+b.changes(step, dated))
 		if !errors.Is(err, syscall.ECONNREFUSED) {
 			s.known.Delete(b.Token)
 		}
@@ -55,7 +56,7 @@ func (s *session) sendToViews(ctx context.Context, b batch) error {
 		}
 	}
 	if !first {
-		if err := s.db.askForCheckUnlessIn(ctx, b.Views.Run); err != nil {
+		if err := s.db.askForCheck(ctx, b, dated); err != nil {
 			return err
 		}
 	}
@@ -111,24 +112,21 @@ func (d *database) currentRun(ctx context.Context) (string, error) {
 	return run.Name, err
 }
 
-func (d *database) askForCheckUnlessIn(ctx context.Context, run string) error {
-	if same, err := d.has(ctx, `FROM atmirror_run WHERE name = `+literal(run)); err != nil || same {
+// askForCheck keeps a batch's changes, unless the server is still in the run in which they were first sent.
+func (d *database) askForCheck(ctx context.Context, b batch, dated bool) error {
+	if same, err := d.has(ctx, `FROM atmirror_run WHERE name = `+literal(b.Views.Run)); err != nil || same {
 		return err
 	}
-	return d.exec(ctx, `CREATE TABLE IF NOT EXISTS atmirror_check_views (unused Bool) ENGINE = Null COMMENT `+literal(errCheckViews.Error()))
-}
-
-func (d *database) refuseUntilChecked(ctx context.Context) error {
-	asked, err := d.has(ctx, `FROM system.tables WHERE database = currentDatabase() AND name = 'atmirror_check_views'`)
-	if asked {
-		return errCheckViews
+	statements := []string{`CREATE TABLE IF NOT EXISTS atmirror_check_views AS changes ENGINE = MergeTree ORDER BY () SETTINGS ` + durable + ` COMMENT ` + literal(errCheckViews.Error())}
+	for step := range b.Steps {
+		statements = append(statements, `INSERT INTO atmirror_check_views `+b.changes(step, dated))
 	}
-	return err
+	return d.exec(ctx, statements...)
 }
 
 // prepareViews makes the tables that materialized views fill from changes, however
-// indirectly, remember tokens and sync their files. It returns the views' queries.
-func (s *session) prepareViews(ctx context.Context) (views []string, _ error) {
+// indirectly, remember tokens and sync their files. It returns the views, each after the one that fills its source.
+func (s *session) prepareViews(ctx context.Context) (views []view, _ error) {
 	type table struct {
 		Database, Name, UUID, Engine, Settings, Query, Statement string
 		Feeds                                                    [][]string // databases and names
@@ -136,7 +134,7 @@ func (s *session) prepareViews(ctx context.Context) (views []string, _ error) {
 		TargetDatabase string `json:"target_database"`
 		Target         string `json:"target_table"`
 	}
-	seen := map[string]bool{}
+	seen, fedBy := map[string]bool{}, map[tableName]tableName{}
 	for names := []string{`(currentDatabase(), 'changes')`}; len(names) > 0; {
 		found, err := query[table](ctx, s.db, `
 			SELECT database, name, uuid, engine, engine_full AS settings, as_select AS query, create_table_query AS statement,
@@ -149,15 +147,17 @@ func (s *session) prepareViews(ctx context.Context) (views []string, _ error) {
 		}
 		names = nil
 		for _, t := range found {
-			if seen[list([]string{t.Database, t.Name})] {
-				views = append(views, t.Query)
-			}
+			own := tableName{t.Database, t.Name}
 			if t.Target != "" {
 				t.Feeds = append(t.Feeds, []string{t.TargetDatabase, t.Target})
 			} else if t.Engine == "MaterializedView" {
 				t.Feeds = append(t.Feeds, targetOf(t.Statement, t.Database, t.Name, t.UUID))
 			}
+			if t.Engine == "MaterializedView" {
+				views = append(views, view{t.Query, fedBy[own], tableName(t.Feeds[len(t.Feeds)-1])})
+			}
 			for _, fed := range t.Feeds {
+				fedBy[tableName(fed)] = own
 				if name := list(fed); !seen[name] {
 					seen[name], names = true, append(names, name)
 				}

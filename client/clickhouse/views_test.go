@@ -15,11 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/client"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // The mutation leaves the view as a crash can: with the token, and without the rows.
-func (f *fixture) crashInAView() {
+func (f *fixture) crashAndSpoil(spoil string) *session {
 	s := f.begun()
 	beforeWrites(s, func(r *http.Request, body []byte) error {
 		if !bytes.HasPrefix(body, []byte("INSERT INTO changes")) {
@@ -27,19 +26,34 @@ func (f *fixture) crashInAView() {
 		}
 		_, err := f.server.Post(r.URL.Query(), string(body))
 		require.NoError(f, err)
-		f.sql(`ALTER TABLE "it's" UPDATE n = 0 WHERE true SETTINGS mutations_sync = 1`)
+		f.sql(`ALTER TABLE "it's" UPDATE n = ` + spoil + ` WHERE true SETTINGS mutations_sync = 1`)
 		f.server.Crash()
 		return io.ErrUnexpectedEOF
 	})
 	require.Error(f, f.write(s, "1", oneRecord))
 	f.server.Start()
+	return s
+}
+
+func (f *fixture) crashInAView() {
+	s := f.crashAndSpoil("0")
+	next := f.newSession()
+	next.previous = s
+	require.NoError(f, f.begin(next))
+	f.holds("x:1")
+	require.NoError(f, f.write(f.begun(), "2", []client.Change{change("commit", "a", "2 - x")}))
+	f.holds("x:2")
+}
+
+// Such a view may hold rows that records lacks.
+func (f *fixture) crashInAViewThatHoldsMore() {
+	s := f.crashAndSpoil("5")
 	for _, previous := range []*session{s, nil} {
 		next := f.newSession()
 		next.previous = previous
 		require.ErrorIs(f, f.begin(next), errCheckViews)
 	}
-	require.Equal(f, "1\t0", f.sql("SELECT count(), (SELECT sum(n) FROM direct) FROM records"))
-	testenv.ExpectFailure(f, func(t assert.TestingT) { assert.Equal(t, "1", f.sql("SELECT sum(n) FROM direct")) })
+	require.Equal(f, "1\t5", f.sql("SELECT count(), (SELECT sum(n) FROM direct) FROM records"))
 
 	f.sql(`TRUNCATE chained; TRUNCATE "it's"; INSERT INTO "it's" SELECT record, count() FROM records GROUP BY record; DROP TABLE atmirror_check_views`)
 	require.NoError(f, f.write(f.begun(), "2", []client.Change{change("commit", "a", "2 - x")}))
