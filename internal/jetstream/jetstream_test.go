@@ -259,9 +259,10 @@ func TestAShardThatIsDownHoldsBackOnlyTheCursor(t *testing.T) {
 }
 
 func TestStampsNeverPassWhatIsUnsent(t *testing.T) {
-	require.EqualValues(t, 5_000_000, nextStamp(3_000_007, 5_900_000))
-	require.EqualValues(t, 5_000_008, nextStamp(5_000_007, 5_000_001))
-	require.EqualValues(t, 5_999_999, nextStamp(5_999_999, 5_000_001))
+	require.EqualValues(t, 5_000_007, nextStamp(3_000_007, 5_900_000, 7))
+	require.EqualValues(t, 5_000_047, nextStamp(5_000_007, 5_000_001, 7))
+	require.EqualValues(t, 5_800_008, nextStamp(5_800_007, 5_000_001, 7))
+	require.EqualValues(t, 5_999_999, nextStamp(5_999_999, 5_000_001, 7))
 }
 
 func TestFiltersAndTheirUpdates(t *testing.T) {

@@ -29,6 +29,8 @@ type beginning struct {
 	unsent uint64
 	// lostUntil is the position up to which the handshake owns up to missing events.
 	lostUntil uint64
+	// loss is the position of the last loss of writes, or 0.
+	loss uint64
 	// doubtedUntil follows a loss of writes. A cursor before it may come from those, if their leader's clock was ahead.
 	doubtedUntil uint64
 	// began is when the mirror did, and young says that it has lost nothing since.
@@ -44,7 +46,7 @@ func (h *Handler) begin(ctx context.Context, from uint64, resumes bool) beginnin
 		if log.Head == 0 {
 			continue
 		}
-		b.cursor[shard].Log, b.unsent = log.Head, min(b.unsent, log.Head+1)
+		b.cursor[shard].Log, b.unsent, b.loss = log.Head, min(b.unsent, log.Head+1), max(b.loss, changelog.LastLoss(&log))
 		if resumes {
 			if loss := changelog.LastLoss(&log); loss != 0 {
 				b.doubtedUntil = max(b.doubtedUntil, loss+uint64(clocksApart.Microseconds()))

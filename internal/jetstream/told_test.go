@@ -77,7 +77,23 @@ func TestACursorFromWellAfterALossIsNotWarned(t *testing.T) {
 		changelogtest.LeadAhead(t, db, len(f.shards)+id, changelog.Era{Cluster: 3, Rewound: time.Hour}, -2*time.Minute)
 		f.shards[id] = changelogtest.Lead(t, db, len(f.shards)+id, changelog.Era{Cluster: 3, Rewound: time.Hour})
 	}
-	c := f.dial(fmt.Sprint("cursor=", time.Now().Add(-30*time.Second).UnixMicro()))
+	c := f.dial(fmt.Sprint("cursor=", time.Now().Add(-30*time.Second).UnixMilli()*1000))
 	f.commit(1, create(post, "later", ""))
-	require.Equal(t, "commit", c.next().Kind)
+	own := c.next()
+	require.Equal(t, "commit", own.Kind)
+	require.Equal(t, "commit", f.dial(fmt.Sprint("cursor=", own.TimeUS)).next().Kind)
+}
+
+func TestACursorFromALeaderWhoseClockWasFarAheadIsToldOfTheLoss(t *testing.T) {
+	f := start(t, -1)
+	cursor := nextStamp(0, changelog.PositionAt(time.Now().Add(-time.Minute)), tagOf(0))
+	f.lead(-time.Hour)
+	db := f.shards[0].View.Reader.(*pebble.DB)
+	for id := range f.shards {
+		changelogtest.LeadAhead(t, db, len(f.shards)+id, changelog.Era{Cluster: 3, Rewound: time.Hour}, -30*time.Minute)
+		f.shards[id] = changelogtest.Lead(t, db, len(f.shards)+id, changelog.Era{Cluster: 3, Rewound: time.Hour})
+	}
+	c := f.dial(fmt.Sprint("cursor=", cursor))
+	f.commit(1, create(post, "later", ""))
+	require.Equal(t, "info", c.next().Kind)
 }

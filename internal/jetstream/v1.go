@@ -22,8 +22,11 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	from, stamp := req.start(time.Now())
-	p := &v1{stamp}
+	p := &v1{stamp: stamp}
 	s := h.newSession(r, p, from, 0, req.cursor != 0)
+	if p.tag = tagOf(s.loss); hasOtherTag(req.cursor, s.loss) {
+		s.doubtedUntil = max(s.doubtedUntil, from+second)
+	}
 	s.deflates = strings.Contains(strings.Join(r.Header.Values("Sec-WebSocket-Extensions"), ","), "permessage-deflate")
 	var header http.Header
 	if until := s.mayMissUntil(); until != 0 {
@@ -43,10 +46,11 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // v1 is one connection's first protocol.
 type v1 struct {
 	stamp uint64 // the last time_us
+	tag   uint64
 }
 
 func (p *v1) appendEvent(dst []byte, e *event, unsent uint64) ([]byte, error) {
-	p.stamp = nextStamp(p.stamp, unsent)
+	p.stamp = nextStamp(p.stamp, unsent, p.tag)
 	dst = feed.AppendString(append(dst, `{"did":`...), e.did)
 	dst = strconv.AppendUint(append(dst, `,"time_us":`...), p.stamp, 10)
 	dst = append(append(dst, `,"kind":"`...), e.kind...)

@@ -14,6 +14,10 @@
 
 **Cost.** A sound cursor from that minute is warned without need.
 
-**Left.** A clock that was ahead by a minute more than the outage, with a client that also stays away for that minute.
+**Beyond that minute** the last digits of `time_us` name the mirror's last loss: its remainder by 40. One in 38 pairs of losses has the same, but the first loss always shows.
+Steps of 40 would let only 25,000 events rise within a second, and a shard without a leader holds the second for longer. So the last fifth of each second counts by ones, and names nothing.
+A cursor of 886c3343's has arbitrary digits, so a mirror that has had a loss may warn it once without need.
+
+**Left.** The second protocol. Its `seq` counts 16,384 events a second, which a burst uses up, so it has no bits to spare.
 
 **Tests.** `TestACursorFromALostLeaderWhoseClockWasAheadIsToldOfTheLoss`, `TestACursorFromWellAfterALossIsNotWarned`.
