@@ -162,6 +162,9 @@ func TestABusyRepoWithABrokenExportIsNotDownloadedForEachCommit(t *testing.T) {
 			t.Parallel()
 			g := start(t)
 			g.frames(1)
+			g.list()
+			g.do(func() { g.lookup = g.resolve(func(error) {}) }) // No download begins without a key.
+			g.answer(false)
 			for range 6 * 20 {
 				g.deliver(g.frames(1)...)
 				g.runBroken(3)

@@ -62,15 +62,16 @@ func (r *Repo) Judge(w World, ev *verify.Event, from *Stored) Verdict {
 		return Verdict{Outcome: Ignore}
 	} else if ev.Kind == verify.KindCommit && ev.Rev <= r.Rev {
 		r.noteOvertaken(ev)
-		return Verdict{Outcome: Ignore}
+		return r.covered(w, ev)
 	}
 	first := isFirst(ev)
-	if r.Rev == 0 && !r.Fetching && r.Inbox == 0 && !first {
+	awaitedKey := from != nil && r.Seen == 0 && !r.Vetting && r.HasKey(w) // No sound frame precedes it in the inbox.
+	if r.Rev == 0 && !r.Fetching && (r.Inbox == 0 || awaitedKey) && !first {
 		r.noteStreamed(ev)
 		if r.hintBusy(w, ev.Rev); w.Seeding {
 			r.Hint = max(r.Hint, ev.Rev) // The seed's copy must not be older.
 		}
-		return Verdict{Outcome: Ignore}
+		return r.covered(w, ev)
 	}
 	if from == nil && r.Defers(ev) {
 		return Verdict{Outcome: Wait}

@@ -3,10 +3,8 @@ package actor
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
@@ -24,7 +22,6 @@ func TestADeleteThatALoadCoversWaitsForTheKey(t *testing.T) {
 	require.Len(t, g.SwallowedDeletes(g.w, ev), 1)
 
 	g.distrust(g.w)
-	told := g.SwallowedDeletes(g.w, ev)
-	outcome := g.offer(ev, nil)
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, len(told) > 0 || outcome == Wait) })
+	require.Empty(t, g.SwallowedDeletes(g.w, ev))
+	require.Equal(t, Wait, g.offer(ev, nil))
 }

@@ -116,16 +116,19 @@ func TestTapUpgradeChild(t *testing.T) {
 }
 
 func TestJetstreamHasTheDeletesFromBeforeALoad(t *testing.T) {
-	playSeeds(t, "TestEarlyDeletesChild", 2)
+	playSeeds(t, "TestEarlyDeletesChild", 3)
 }
 
-// TestEarlyDeletesChild has the commits come while the load waits for its turn, or at odd seeds while it is under way.
+// TestEarlyDeletesChild has the commits come while the load waits for its turn, while it is under way, or while the key is unknown.
 func TestEarlyDeletesChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
 		p := Plan{Scenario: scenario.Scenario{Seed: *from, Cluster: scenario.Cluster{App: "atmirror", Nodes: 1, Shards: 1}}}
 		p.Machines.CacheBytes, p.Machines.Delay = 1<<20, milli
 		delay := sim.Fault{Kind: "host-down", Host: "all", Early: true, For: 20 * second}
-		if *from%2 == 1 {
+		switch *from % 3 {
+		case 0:
+			delay.Kind, delay.Host = "directory-down", ""
+		case 1:
 			delay.Kind, delay.Delay = "host-slow", 8*second
 		}
 		r := startTrio(ctx, t, p, sim.Config{Seed: *from, Repos: sim.ReposConfig{Count: 1, MaxRecords: 50, Active: 1, ActiveRecords: 50}, Faults: []sim.Fault{delay}})

@@ -10,6 +10,7 @@
 
 **Cost.** A signature check for each such commit.
 
-**Left.** A delete that comes while the mirror has no current key for the account, and no download is under way, is not sent.
+**Without a key** such a frame waits in the inbox, and asks for the lookup. The repo's later commits wait there too, and all leave it once the key has come. So the inbox does not hold them until the load.
+`TestABusyRepoWithABrokenExportIsNotDownloadedForEachCommit` then counted 29 downloads for its 25. We blamed those frames, wrongly: its rig downloaded without a key, which a node never does, and the first key ends a backoff. It now looks the key up first.
 
 **Tests.** `TestJetstreamHasTheDeletesFromBeforeALoad`, `TestDeletesFromBeforeALoadReachNoConsumerAndGoWithTheAccount`.
