@@ -5,18 +5,23 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const markName = "mark"
 
 // copied reports whether the node's directory is known to be a copy.
 func (c *Cluster) copied() bool {
+	if c.file.Format < version.Sixth && c.nodeFileIsCopy() {
+		return true
+	}
 	f, err := c.cfg.FS.Open(c.markPath())
 	if err != nil {
 		return false
@@ -24,6 +29,17 @@ func (c *Cluster) copied() bool {
 	defer f.Close()
 	written, err := io.ReadAll(io.LimitReader(f, 64))
 	return err == nil && string(written) != birth(f)
+}
+
+// nodeFileIsCopy is for the directory of a release that left no mark on a lone node. A copy that keeps the times has files that were written before their birth.
+func (c *Cluster) nodeFileIsCopy() bool {
+	f, err := c.cfg.FS.Open(c.cfg.FS.PathJoin(c.cfg.Dir, nodeFileName))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	return err == nil && birth(f) > fmt.Sprintf("%d.%09d", info.ModTime().Unix(), info.ModTime().Nanosecond())
 }
 
 // noteLoneCopy precedes a new mark. Without a peer, nothing shows whether the original went on after it was copied.
