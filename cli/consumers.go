@@ -20,7 +20,7 @@ import (
 type consumersCmd struct {
 	List   listConsumersCmd  `cmd:"" default:"withargs" help:"List the consumers."`
 	Drop   dropConsumerCmd   `cmd:"" help:"Remove a consumer."`
-	Resume resumeConsumerCmd `cmd:"" help:"Let a consumer go on from its last ack after a restore, or Tap's after the resync of a damaged repo."`
+	Resume resumeConsumerCmd `cmd:"" help:"Let a consumer go on from its last ack after a restore or trust-disk. Tap's can only after trust-disk, or a damaged repo's resync."`
 }
 
 type listConsumersCmd struct{ showFlags }

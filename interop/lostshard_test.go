@@ -15,9 +15,10 @@ import (
 	"github.com/larkfeed/atmirror/client"
 	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/sim"
+	tapjudge "github.com/larkfeed/atmirror/sim/channel"
 )
 
-func TestALostShardCostsTheSinkAndTapThatShardAlone(t *testing.T) {
+func TestALostShardCostsTheSinkThatShardAloneAndTapItsTables(t *testing.T) {
 	t.Parallel()
 	tap := newTapApp(t, 2, "--replicas", "1")
 	s, left := &sunk{tap.simulated, testenv.StartPostgres(t)}, tap.nodes[0]
@@ -29,10 +30,9 @@ func TestALostShardCostsTheSinkAndTapThatShardAlone(t *testing.T) {
 	const ghosts = 40
 	s.exec(fmt.Sprintf("INSERT INTO repos SELECT 'did:web:' || n || '.test', '', 'active' FROM generate_series(1, %d) AS n", ghosts))
 	const sample = 20
-	var versions, events [sample]string
-	sent := func(i int) string { return fmt.Sprint(tap.count(s.net.Repo(i).DID()+`","rev`, `"action"`)) }
+	var versions [sample]string
 	for i := range sample {
-		versions[i], events[i] = s.rowVersions(s.net.Repo(i)), sent(i)
+		versions[i] = s.rowVersions(s.net.Repo(i))
 	}
 
 	require.NoError(t, s.nodes[1].Kill())
@@ -64,17 +64,15 @@ func TestALostShardCostsTheSinkAndTapThatShardAlone(t *testing.T) {
 	s.awaitReply(left, "/v1/status", "consumer tap may have had writes")
 	_ = channel.Stop(syscall.SIGKILL)
 	code, reply := s.call(left, http.MethodPost, "/v1/consumers/tap/resume", "")
+	require.Equal(t, http.StatusBadRequest, code, reply)
+	code, reply = s.call(left, http.MethodDelete, "/v1/consumers/tap", "")
 	require.Less(t, code, 300, reply)
+	tap.catchUp()
+	tap.judge = tapjudge.NewJudge(s.net)
 	tap.connect(left)
 	for i := range sample {
 		if repo := s.net.Repo(i); versions[i] != "0" {
 			require.Equal(t, lost.Has(repo.DID()), s.rowVersions(repo) != versions[i])
-			s.await("Tap to send the lost shards' repos again, and no others", func() error {
-				if again := sent(i) != events[i]; again != lost.Has(repo.DID()) {
-					return fmt.Errorf("repo %d is sent again: %v", i, again)
-				}
-				return nil
-			})
 		}
 	}
 	s.await("Tap's client to match the network", func() error { tap.catchUp(); return tap.judge.Converged() })

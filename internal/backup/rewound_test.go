@@ -4,10 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func TestEveryRestoreIsDated(t *testing.T) {
@@ -44,20 +41,4 @@ func TestRestoresRiseAlsoAfterThoseOfEarlierReleasesCameTo150Days(t *testing.T) 
 	newer, older := Info{Began: now, Rewound: 200 * day}, Info{Began: now.Add(-day), Rewound: 160 * day}
 	require.Greater(t, rewound(older, now.Add(day)), rewound(newer, now), "Tap's ids fall")
 	require.Greater(t, firstID(rewound(older, now.Add(day))), firstID(rewound(newer, now)))
-}
-
-// The backup is the same whether or not those restores followed it.
-func TestARestorePassesTheIDsOfEarlierReleasesThatItsBackupNeverSaw(t *testing.T) {
-	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	testenv.ExpectFailure(t, func(t assert.TestingT) {
-		assert.Greater(t, firstID(rewound(Info{Began: now}, now)), firstID(400*24*time.Hour), "Tap's ids fall")
-	})
-}
-
-// Too few ids are left above those.
-func TestARestorePassesTheIDsOfEarlierReleasesThatCameTo290Days(t *testing.T) {
-	now, sum := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), 400*24*time.Hour
-	testenv.ExpectFailure(t, func(t assert.TestingT) {
-		assert.Greater(t, firstID(rewound(Info{Began: now, Rewound: sum}, now)), firstID(sum), "Tap's ids fall")
-	})
 }

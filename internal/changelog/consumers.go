@@ -157,9 +157,6 @@ func (cs *Consumers) Resume(u Update, name string) {
 			if c.Began > u.Header.Changes.LostAt && c.Own == nil { // The backup lacks it, so its "now" was in the lost time.
 				c.ack.Position.Loads = 0
 			}
-			if c.Numbered && c.Own == nil {
-				c.holdAll(u.Header)
-			}
 			notify(u, c.ID, turnsAgain)
 		}
 		c.goOn(u)

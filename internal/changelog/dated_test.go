@@ -28,7 +28,7 @@ func TestNoSlotIsGivenOutTwiceInAnyOrderOfRestoresAndShifts(t *testing.T) {
 			backups := []backup{m.backup()}
 			var used uint64
 			for range 40 {
-				m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "tap") })
+				m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "tap"); cs.Drop(u, "tap", 0) }) // The drop only admits one that the shard lacks.
 				opened, err := m.Open(changelog.Opening{Name: "tap", Numbered: true})
 				require.NoError(t, err)
 				wish, next := changelog.Wish{Name: "tap", Connection: opened.Connection, Shift: opened.Consumer.SlotShift}, opened.From

@@ -1,7 +1,7 @@
 package changelog
 
-// ClearEveryLoad leaves a consumer as a resume before version 6 did.
-func (cs *Consumers) ClearEveryLoad(u Update, name string) {
-	cs.byName[name].EveryLoad = false
+// SetEveryLoad leaves Tap's consumer as an earlier release's resume did.
+func (cs *Consumers) SetEveryLoad(u Update, name string, to bool) {
+	cs.byName[name].EveryLoad = to
 	u.PutConsumer(cs.byName[name].Consumer)
 }

@@ -60,7 +60,7 @@ const mostGranted = 1024
 // upgradeToFormat4 brings a consumer of an earlier format up to date. The caller stores it.
 func (cs *Consumers) upgradeToFormat4(u Update, c *consumer) {
 	// Until it connects, nothing says whether it takes replacements. Format 1 did not mark Tap's channel.
-	if c.Granted = u.Header.Changes.Loads + mostGranted; !c.Numbered && (c.Own == nil || c.Name != "tap") {
+	if c.Granted = u.Header.Changes.Loads + mostGranted; !c.Numbered && (c.Own == nil || c.Name != tapName) {
 		c.NeedsDeletes = c.Began
 	}
 	if c.Resumed == 0 {

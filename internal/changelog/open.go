@@ -116,16 +116,12 @@ func (cs *Consumers) create(u Update, o Opening) (*consumer, error) {
 		u.PutAdmitted(o.Name, 0)
 	}
 	log, c := &u.Header.Changes, cs.add(u, o.Name, o.Spec)
-	resumed := admitted == cs.admission(*log)^byResume
+	resumed := admitted == cs.admission(*log)^byResume && (!o.Numbered || log.LostAt == 0)
 	if resumed && log.LostAt != 0 && !o.From.isEmpty() {
 		c.Resumed, o.FromNow = c.Began, false // Its "now" was in the lost time.
 	}
 	if c.Numbered = o.Numbered; !resumed && admitted != cs.admission(*log) {
 		c.Loss = lossOf(*log)
-	}
-	if c.Numbered && c.Resumed != 0 {
-		c.holdAll(u.Header)
-		notify(u, c.ID, turnsAgain)
 	}
 	if o.FromNow {
 		c.Began = max(min(c.Began, cmp.Or(o.Began, c.Began)), log.Began)

@@ -53,14 +53,3 @@ func (r *reader) giveAgain(p *past, load uint32, at uint64, had bool) error {
 	p.head.Kind, p.head.Since = app.Status, p.head.Rev
 	return r.send(p.head, at, decodeOps(nil), fromRow)
 }
-
-// holdAll has a resumed consumer count as holding every repo since the loss, as it may. It then gets all deletes that the log has.
-// That is for Tap, which cannot have its repos replaced.
-func (c *consumer) holdAll(h *store.Header) {
-	log := &h.Changes
-	c.EveryLoad = true
-	if from := max(log.LostAt, log.Start); c.Began > from {
-		c.Began, c.HiddenBy, c.ack.Position.Log = from, from, from
-	}
-	c.ack.Position.Loads = max(c.ack.Position.Loads, log.Loads)
-}

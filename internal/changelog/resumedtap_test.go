@@ -11,10 +11,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 )
 
-func (m *mirror) resumeAsVersion5() {
-	m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.ClearEveryLoad(u, "keeper") })
-}
-
 // resumedTap has an account without a copy, which has had some load numbers.
 func resumedTap(t *testing.T, everyLoad bool, loads int) (*mirror, string) {
 	m, did := mirrorOfOne(t)
@@ -31,9 +27,7 @@ func resumedTap(t *testing.T, everyLoad bool, loads int) (*mirror, string) {
 	m.restore(m.backup())
 	m.say(did, actor.Takendown)
 	m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "keeper") })
-	if !everyLoad {
-		m.resumeAsVersion5()
-	}
+	m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.SetEveryLoad(u, "keeper", everyLoad) })
 	return m, did
 }
 

@@ -149,7 +149,7 @@ func TestAReaderOfNewsLapsesAtLostWrites(t *testing.T) {
 func TestEachRecoveryHasSlotsOfItsOwn(t *testing.T) {
 	eachSeed(t, func(m *mirror) {
 		firstSlot := func() uint64 {
-			m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "tap") })
+			m.Update(func(u changelog.Update, cs *changelog.Consumers) { cs.Resume(u, "tap"); cs.Drop(u, "tap", 0) }) // The drop only admits one that the shard lacks.
 			opened, err := m.Open(changelog.Opening{Name: "tap", Numbered: true})
 			require.NoError(m.t, err)
 			return opened.From.Slot + opened.Consumer.SlotShift

@@ -88,8 +88,8 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 			return none{}, nil
 		}),
 		resume: onConsumers(n, "consumer.resume", func(u update, cs consumers, name string) (none, error) {
-			if cs.OnlyLapsed(u.Header.Changes, name) {
-				return none{}, fmt.Errorf("%w order: the consumer has fallen out of the change log, so it cannot be resumed; drop it, or connect with replace=true", ErrInvalid)
+			if err := cs.CheckResume(u.Header.Changes, name); err != nil {
+				return none{}, fmt.Errorf("%w order: %w", ErrInvalid, err)
 			}
 			cs.Resume(u, name)
 			return none{}, nil

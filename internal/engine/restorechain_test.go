@@ -35,7 +35,7 @@ func TestTapsIDsRiseWhenAnOlderBackupFollowsAChainOfRestores(t *testing.T) {
 		require.NoError(t, Restore(t.Context(), restored))
 		w.start(func(c *Config) { c.Dir = restored.Dir })
 		w.converge()
-		require.NoError(t, w.node.ResumeConsumer(t.Context(), "tap"))
+		require.NoError(t, w.node.DropConsumer(t.Context(), "tap"))
 		return w.node.LogShift(), nextID()
 	}
 	oldest := backUp()

@@ -98,7 +98,7 @@ func (s *Service) refusal(ctx context.Context, err error) error {
 	case errors.Is(err, changelog.ErrRewound):
 		return httpjson.Errorf(http.StatusGone, "Restored", "%s", feed.AfterTrust(Consumer))
 	case errors.Is(err, changelog.ErrRestored):
-		return httpjson.Errorf(http.StatusGone, "Restored", "%s", feed.AfterRestore(Consumer))
+		return httpjson.Errorf(http.StatusGone, "Restored", "%v: empty what was built from it and run `atmirror consumers drop %s` to start again from snapshots", changelog.ErrRestored, Consumer)
 	case errors.Is(err, changelog.ErrLapsed), errors.Is(err, changelog.ErrConsumerDiffers):
 		return httpjson.Errorf(http.StatusGone, "CursorLapsed", "%v; `atmirror consumers drop %s` starts the channel again from snapshots", err, Consumer)
 	case errors.Is(err, changelog.ErrUnknownConsumer):

@@ -30,7 +30,11 @@ func TestARestoredMirrorGivesNoIDBeforeItsTime(t *testing.T) {
 	require.NoError(t, old.node.Backups().Write(t.Context(), &backup, nil))
 	require.NoError(t, engine.Restore(t.Context(), engine.Config{Dir: dir, Restore: &backup, Logger: slog.New(slog.DiscardHandler)}))
 	s := startOn(t, network, dir)
-	require.NoError(t, s.node.ResumeConsumer(t.Context(), Consumer))
+	require.ErrorContains(t, s.node.ResumeConsumer(t.Context(), Consumer), "cannot be resumed")
+	require.NoError(t, s.node.DropConsumer(t.Context(), Consumer))
+	s.awaitEvents(t)
+	s.hub.Load().stop(errNotHeld)
+	s.hub.Load().done.Wait()
 
 	era := changelog.Era{DatedShards: 2}
 	date := func(ahead time.Duration) uint64 { return era.SlotAt(changelog.PositionAt(time.Now().Add(ahead))) }

@@ -158,6 +158,15 @@ func (q *queue) holdLocked(r *run, events ...[]byte) {
 	}
 }
 
+// foretellLocked copies an account's deletion that must wait. The app can delete at once, and again when no old copy is left.
+func (q *queue) foretellLocked(r *run) *run {
+	r.foretold = true
+	early := *r
+	early.events = slices.Clone(r.events)
+	q.insertLocked(&early)
+	return &early
+}
+
 // follow notes that another hub had a shard until a connection took it over. That one may go on reading until its next audit.
 func (q *queue) follow(shard int, own store.Connection) {
 	q.mu.Lock()

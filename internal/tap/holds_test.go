@@ -131,13 +131,13 @@ func TestNewReadingsMakeNoHoldLonger(t *testing.T) {
 	})
 }
 
-func TestAnAccountsDeletionWaitsForEveryHoldAndItsReturnForThat(t *testing.T) {
+func TestAnAccountsDeletionComesAgainAfterEveryHoldAndBeforeItsReturn(t *testing.T) {
 	eachSecondCopy(t, func(r *rig) {
 		r.commit("create a")
 		r.append(0, app.Change{Kind: app.Purge, DID: alice, Since: 2, Rev: 2, Status: "deleted"})
 		r.append(0, app.Change{Kind: app.Snapshot, DID: alice, Rev: 3}, put(t, atp.Create, "a.b.c/back", map[string]any{}))
 	}, func(t *testing.T, r *rig) {
-		require.Equal(t, []string{"create a"}, r.after(0))
+		require.Equal(t, []string{"create a", "deleted"}, r.after(0))
 		require.Equal(t, []string{"deleted", "active", "create back"}, r.after(r.queue.holdFor))
 	})
 }
@@ -153,11 +153,11 @@ func TestADeletionThatWentOutTwiceHoldsItsWholeRepo(t *testing.T) {
 	require.Equal(t, []string{"create a"}, r.after(r.queue.holdFor))
 }
 
-func TestADeletionWaitsAfterAMoveThoughTheLogHasNothingElseOfItsAccount(t *testing.T) {
+func TestADeletionComesTwiceAfterAMoveThoughTheLogHasNothingElseOfItsAccount(t *testing.T) {
 	r := newRig(t, 1)
 	r.move([]uint64{0})
 	r.append(0, app.Change{Kind: app.Purge, DID: alice, Since: 2, Rev: 2, Status: "deleted"})
-	require.Empty(t, r.after(0))
+	require.Equal(t, []string{"deleted"}, r.after(0))
 	require.Equal(t, []string{"deleted"}, r.after(r.queue.holdFor))
 }
 

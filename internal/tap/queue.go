@@ -46,6 +46,7 @@ type run struct {
 	identity bool
 	status   bool  // It tells the account's status, on which the repo's later events may depend.
 	deletion bool  // of the account
+	foretold bool  // A copy has gone ahead of its hold.
 	replaces point // is that of an unsent event whose news it brings, if any
 
 	events [][]byte // frames; nil once acked, or if filtered out
@@ -251,7 +252,10 @@ func (q *queue) releaseLocked(did string, l *repoQueue) {
 		if r := l.waiting[0]; !w.holds.stop(r) {
 			l.group, l.open = r.group, l.open+1
 			q.setLocked(pop(&l.waiting), ready)
-		} else if w.stopped[did] = l; r.status || len(r.events) > 1 {
+		} else if w.stopped[did] = l; r.deletion && !r.foretold && len(l.aside) == 0 {
+			l.group, l.open = 0, l.open+1
+			q.setLocked(q.foretellLocked(r), ready)
+		} else if r.status || len(r.events) > 1 {
 			return
 		} else {
 			l.aside = append(l.aside, pop(&l.waiting))

@@ -191,13 +191,17 @@ func (q *queue) loosenLocked(c *uncheckedHandle) {
 
 // returnLocked enters a run that is not in its window.
 func (q *queue) returnLocked(r *run) {
+	q.insertLocked(r)
+	q.enterLocked(r)
+}
+
+func (q *queue) insertLocked(r *run) {
 	w := &q.windows[r.shard]
 	at, _ := slices.BinarySearchFunc(w.runs, r.first+1, func(r *run, slot uint64) int { return cmp.Compare(r.first, slot) })
 	if r.resume = min(r.resume, w.end); at < len(w.runs) { // It may be from before an erasure, which numbers the items anew.
 		r.resume = min(r.resume, w.runs[at].resume)
 	}
 	w.runs, w.held, q.unacked = slices.Insert(w.runs, at, r), w.held+r.size, q.unacked+r.left
-	q.enterLocked(r)
 }
 
 // inheritChecks takes the loose checks of a queue that has stopped. The others are read again, and their waits go on.

@@ -174,7 +174,7 @@ func TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn(t *testing.T) {
 
 	o.order(http.MethodDelete, "/v1/consumers/dropped")
 	o.order(http.MethodPost, "/v1/consumers/resumed/resume")
-	o.order(http.MethodPost, "/v1/consumers/tap/resume")
+	o.order(http.MethodDelete, "/v1/consumers/tap")
 	// These may be newer than the backup.
 	for _, name := range []string{"new", "newer"} {
 		for range 2 {
@@ -204,7 +204,7 @@ func TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn(t *testing.T) {
 		require.Empty(t, o.channel())
 	}
 	o.restore(first)
-	o.order(http.MethodPost, "/v1/consumers/tap/resume")
+	o.order(http.MethodDelete, "/v1/consumers/tap")
 	require.Empty(t, o.channel())
 }
 
