@@ -175,7 +175,7 @@ func appendMap(dst []byte, in *converter, self Record, entries, depth int) []byt
 	for i := 0; i < entries && in.Err() == nil; i++ {
 		key := in.Text()
 		if i > 0 {
-			if len(key) < len(last) || len(key) == len(last) && bytes.Compare(key, last) <= 0 {
+			if !dagcbor.KeyFollows(key, last) {
 				in.Fail(errKeyOrder)
 			}
 			dst = append(dst, ',')

@@ -5,12 +5,15 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/mr-tron/base58"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -165,6 +168,40 @@ func TestARefusedRecordWaitsForTheRaise(t *testing.T) {
 	n.start(atVersion(version.Newest))
 	n.eventually(func() error { _, err := n.node.cluster.RaiseVersion(t.Context()); return err })
 	n.requireRefused("a")
+}
+
+func TestACommitWithOptionalFieldsWaitsForTheRaise(t *testing.T) {
+	n := newOddNet(t)
+	n.startWatched(atVersion(version.Sixth))
+	n.requireRefused()
+	n.repo.Optional = map[string]any{"time": "now"}
+	n.send(n.repo.Commit(note("a")).Frame)
+	require.Contains(t, n.await(func(info query.RepoInfo) bool { return info.Why != "" }).Why, "raised to 7")
+
+	n.start(atVersion(version.Newest))
+	n.eventually(func() error { _, err := n.node.cluster.RaiseVersion(t.Context()); return err })
+	n.requireRefused()
+	n.repo.Commit(note("b"))
+	n.send(n.repo.SyncFrame)
+	n.requireRefused()
+}
+
+func TestASeedThatHasRefusedARecordLeavesTheRepoToItsHost(t *testing.T) {
+	n := newOddNet(t)
+	n.repo.Commit(large("a", 1))
+	var asked atomic.Bool
+	seed := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if method(r) == "getRepo" {
+			asked.Store(true)
+			httpjson.WriteError(w, query.ErrIncomplete)
+		} else {
+			n.serveHost(w, r)
+		}
+	}))
+	t.Cleanup(seed.Close)
+	n.startWatched(func(c *Config) { c.SeedFrom = seed.URL })
+	n.requireRefused("a")
+	require.True(t, asked.Load())
 }
 
 func TestARecordThatAnAppHasOverwrittenIsNotStored(t *testing.T) {

@@ -155,7 +155,7 @@ func (rd *reader) readBlock(ctx context.Context, b *block) error {
 		}
 		var part rawPage // It is decoded now, so that a block does not keep its text.
 		for _, l := range lines {
-			if l.Seq <= b.to {
+			if l.Seq <= b.to && !l.other {
 				part.Entries = append(part.Entries, Entry{DID: l.DID, Seq: rd.Base + l.Seq, Earlier: true, Made: l.made()})
 				part.operations = append(part.operations, l.operation)
 			}

@@ -24,6 +24,8 @@ type exportLine struct {
 	Seq       int64 // 0 in the old format
 	operation gjson.Result
 	createdAt string
+	// other marks a line of an unknown type that holds no operation. It has no DID, and only keeps its place.
+	other bool
 }
 
 // rawPage is a Page whose entries have no Doc yet. Finding where a page ends
@@ -67,7 +69,11 @@ func readExport(body io.Reader) (lines []exportLine, cut bool, err error) {
 		} else if err != nil {
 			return nil, false, fmt.Errorf("line %d: %w", len(lines)+1, err)
 		}
-		lines, size = append(lines, l), size+len(text)
+		if size += len(text); !l.other || l.Seq > 0 {
+			lines = append(lines, l)
+		} else if size >= 2*pageBytes {
+			return nil, false, errors.New("the page has only lines of unknown types")
+		}
 		if len(lines) >= enough && size >= pageBytes {
 			return lines, true, nil
 		}
@@ -92,14 +98,18 @@ func parseLine(text string) (l exportLine, err error) {
 			l.operation = value
 		case "createdAt":
 			l.createdAt = value.Str
+		case "type":
+			l.other = value.Str != "sequenced_op"
 		}
 		return true
 	})
-	switch {
-	case !strings.HasPrefix(l.DID, "did:plc:") || !atp.ValidDID(l.DID):
-		return l, errors.New("no valid did:plc")
+	switch l.other = l.other && !l.operation.Exists(); {
 	case l.Seq < 0 || l.Seq >= 1<<53:
 		return l, errors.New("seq is out of range")
+	case l.other:
+		l.DID = ""
+	case !strings.HasPrefix(l.DID, "did:plc:") || !atp.ValidDID(l.DID):
+		return l, errors.New("no valid did:plc")
 	case l.Seq == 0 && l.made().IsZero():
 		return l, errors.New("neither seq nor createdAt")
 	}

@@ -131,8 +131,10 @@ func (f *follower) advance(lines []exportLine, cut bool) (page rawPage, more boo
 		if at.Count++; at.Split > 0 {
 			at.Count = at.Base + at.Seq
 		}
-		page.Entries = append(page.Entries, Entry{DID: l.DID, Seq: at.Count, Repeated: at.Repeated, Made: l.made()})
-		page.operations = append(page.operations, l.operation)
+		if !l.other {
+			page.Entries = append(page.Entries, Entry{DID: l.DID, Seq: at.Count, Repeated: at.Repeated, Made: l.made()})
+			page.operations = append(page.operations, l.operation)
+		}
 	}
 	moved := at != f.position
 	if f.emptyPolls++; moved || echoed || f.Seq == 0 {

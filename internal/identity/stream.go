@@ -68,6 +68,8 @@ func (s *stream) read(ctx context.Context, conn *websocket.Conn, last position) 
 		switch {
 		case err != nil:
 			return
+		case l.other && l.Seq == 0:
+			continue
 		case s.joined.Load() && l.Seq > last.Seq:
 			last.Seq = l.Seq
 		case l.Seq == last.Seq && l.DID == last.DID:

@@ -13,7 +13,9 @@ import (
 
 // commit applies a commit that the actor has accepted.
 func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
-	if err := r.l.log.Wait(r.l.ctx, r.barrier); err != nil {
+	if err := r.l.changes.CheckCommit(v.Commit); err != nil {
+		return err
+	} else if err := r.l.log.Wait(r.l.ctx, r.barrier); err != nil {
 		return err
 	}
 	ops, err := r.withRefusedOld(v.Ops)

@@ -18,8 +18,18 @@ type Commit struct {
 	Block []byte  // the signed encoding
 }
 
+// A commit has requiredFields, and may gain optional ones without a new version. Every repo's is stored, so those have a bound.
+const requiredFields, maxOptionalBytes = 6, 4 << 10
+
+// HasOptionalFields reports whether it has any.
+func (c Commit) HasOptionalFields() bool {
+	in := dagcbor.NewReader(c.Block)
+	return in.Len(dagcbor.Map) > requiredFields
+}
+
 // commitFields are slices of a commit block.
 type commitFields struct {
+	count               int
 	did, rev, sig       []byte
 	data, prev          *atp.CID
 	beforeSig, afterSig []byte // the other entries, which are what is signed
@@ -27,26 +37,44 @@ type commitFields struct {
 
 func splitCommit(block []byte) (f commitFields, err error) {
 	in := dagcbor.NewReader(block)
-	in.Expect("\xa6\x63did")
-	f.did = in.Text()
-	in.Expect("\x63rev")
-	f.rev = in.Text()
-	sigStart := in.Pos()
-	in.Expect("\x63sig")
-	f.sig = in.Bytes()
-	f.afterSig = in.Rest()
-	in.Expect("\x64data")
-	f.data = (*atp.CID)(in.Link())
-	in.Expect("\x64prev")
-	f.prev = (*atp.CID)(in.LinkOrNull())
-	in.Expect("\x67version\x03")
+	f.count = in.Len(dagcbor.Map)
+	first, optional, optionalBytes := in.Pos(), 0, 0
+	var last []byte
+	for i := 0; i < f.count && in.Err() == nil; i++ {
+		start, key := in.Pos(), in.Text()
+		if i > 0 && !dagcbor.KeyFollows(key, last) {
+			in.Fail(dagcbor.ErrForm)
+		}
+		switch last = key; string(key) {
+		case "did":
+			f.did = in.Text()
+		case "rev":
+			f.rev = in.Text()
+		case "sig":
+			f.beforeSig, f.sig = block[first:start], in.Bytes()
+			f.afterSig = in.Rest()
+		case "data":
+			f.data = (*atp.CID)(in.Link())
+		case "prev":
+			f.prev = (*atp.CID)(in.LinkOrNull())
+		case "version":
+			in.Expect("\x03")
+		default:
+			in.Skip()
+			optional, optionalBytes = optional+1, optionalBytes+in.Pos()-start
+		}
+	}
+	if f.count-optional != requiredFields {
+		in.Fail(dagcbor.ErrType)
+	}
 	if err := in.End(); err != nil {
 		if version, ok := atp.Record(block).Int("version"); ok && version != 3 {
 			return f, flaw.Malformed("version %d of the repo format is not supported", version)
 		}
 		return f, flaw.Malformed("not a version 3 commit: %w", err)
+	} else if optionalBytes > maxOptionalBytes {
+		return f, flaw.Limit("commit has over %d bytes of optional fields", maxOptionalBytes)
 	}
-	f.beforeSig = block[1:sigStart]
 	return f, nil
 }
 
@@ -83,7 +111,7 @@ func (c Commit) Verify(k Key) error {
 	if err != nil {
 		return err
 	}
-	unsigned := append(make([]byte, 0, 256), 0xa5)
+	unsigned := dagcbor.AppendHead(make([]byte, 0, 256), dagcbor.Map, uint64(f.count-1))
 	unsigned = append(append(unsigned, f.beforeSig...), f.afterSig...)
 	return k.verify(sha256.Sum256(unsigned), f.sig)
 }

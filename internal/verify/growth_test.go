@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/mr-tron/base58"
 	"github.com/stretchr/testify/require"
 
@@ -115,4 +116,44 @@ func TestASignatureMayHaveAnyLength(t *testing.T) {
 	_, err = ev.Commit()
 	require.NoError(t, err)
 	require.ErrorIs(t, ev.Verify(r.Key()), verify.ErrSignature)
+}
+
+func TestACommitMayGainOptionalFieldsUnderItsSignature(t *testing.T) {
+	r := filled(3)
+	r.Optional = object{"a": 1, "time": "now", "extension": object{"sig": []any{1.5}}}
+	c := r.Commit(vt.Put(notePath(1), like(1)))
+	require.True(t, c.HasOptionalFields())
+	require.Equal(t, proven, check(t, c.Frame(1), r.Key()).stage)
+	requireRepo(t, r, open(t, verify.Spool{}, r.Export()))
+
+	forged, err := verify.ParseCommit(bytes.Replace(c.Block, []byte("now"), []byte("won"), 1))
+	require.NoError(t, err)
+	require.ErrorIs(t, forged.Verify(r.Key()), verify.ErrSignature)
+	_, err = verify.ParseCommit(bytes.Replace(c.Block, []byte("time"), []byte("prev"), 1))
+	require.ErrorIs(t, err, verify.ErrMalformed, "a repeated field")
+	_, err = verify.ParseCommit(bytes.Replace(c.Block, []byte("\x63now"), vt.Encode(make([]byte, 4<<10)), 1))
+	require.ErrorIs(t, err, verify.ErrLimit)
+}
+
+func TestAnExportMayCarryBlobsAndPathsOfNewForms(t *testing.T) {
+	r := filled(3)
+	r.Commit(vt.Put(notePath(1)+"/v2", like(1)), vt.Put("com.example.note/größe", like(2)))
+	export := r.Export()
+	for _, blob := range [][]byte{make([]byte, 100), make([]byte, 5<<20)} {
+		export = car.AppendBlock(export, atp.SumCID(atp.CodecRaw, blob), blob)
+	}
+	requireRepo(t, r, open(t, verify.Spool{}, export))
+}
+
+func TestATreeNodeOfANewFormIsNamedAsSuch(t *testing.T) {
+	entry := object{"k": []byte("2653ae71"), "p": 0, "t": nil, "v": vt.Link(verify.EmptyRoot)}
+	longLink := cbor.Tag{Number: 42, Content: append([]byte("\x00\x01\x71\x13\x40"), make([]byte, 64)...)}
+	for _, node := range []object{
+		{"e": []any{entry}, "l": nil, "n": 1},
+		{"e": []any{object{"k": entry["k"], "p": 0, "t": nil, "v": longLink}}, "l": nil},
+	} {
+		root := atp.SumCID(atp.CodecCBOR, vt.Encode(node))
+		_, err := collect(open(t, verify.Spool{}, vt.CAR(root, map[atp.CID][]byte{root: vt.Encode(node)})), root)
+		require.ErrorContains(t, err, "not supported")
+	}
 }

@@ -263,6 +263,11 @@ func (r *Reader) Skip() []byte {
 	return r.data[start:r.pos:r.pos]
 }
 
+// KeyFollows reports whether a map's key may come after another: shorter ones come first.
+func KeyFollows(key, last []byte) bool {
+	return len(key) > len(last) || len(key) == len(last) && string(key) > string(last)
+}
+
 // AppendHead appends an item's type and argument in the shortest form.
 func AppendHead(dst []byte, major Major, n uint64) []byte {
 	first := byte(major) << 5

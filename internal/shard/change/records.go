@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -15,6 +16,14 @@ import (
 func (p *Prepared) storable(e atp.Entry) error {
 	if store.NeedsSeventh(e) && p.shard.Log.Version() < version.Seventh {
 		return fmt.Errorf("the record %.80q must be refused, which takes the cluster's version to be raised to %d", e.Path, version.Seventh)
+	}
+	return nil
+}
+
+// CheckCommit is storable for a commit.
+func (s *Shard) CheckCommit(c verify.Commit) error {
+	if c.HasOptionalFields() && s.Log.Version() < version.Seventh {
+		return fmt.Errorf("a commit with optional fields takes the cluster's version to be raised to %d", version.Seventh)
 	}
 	return nil
 }

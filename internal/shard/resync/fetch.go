@@ -220,6 +220,9 @@ func (j *Job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 // land publishes a commit whose blocks are in x. A signature that fails earns
 // one fresh lookup.
 func (j *Job) land(x *verify.Export, c verify.Commit) error {
+	if err := j.shard.CheckCommit(c); err != nil {
+		return err
+	}
 	b := j.snapshot(x, c)
 	if j.class != actor.Repair && (x.Size() <= pace.HurryBytes || b.Urgent) {
 		var done func()

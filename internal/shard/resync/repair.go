@@ -120,7 +120,7 @@ func (j *Job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 		commit := base.Commit
 		// A waiting commit would replace a bad block too, but it might never apply.
 		if store.CheckCommit(j.did, base) != nil {
-			if head.DID != j.did || head.Rev != base.Rev || head.Data != base.Root || head.Verify(base.Key) != nil {
+			if head.DID != j.did || head.Rev != base.Rev || head.Data != base.Root || head.Verify(base.Key) != nil || s.CheckCommit(head) != nil {
 				return nil, fmt.Errorf("%w: its commit", errRecordLost)
 			}
 			commit = string(head.Block)

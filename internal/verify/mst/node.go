@@ -140,7 +140,7 @@ func (n *node) decode(block []byte, layer int, s span, keys []byte) ([]byte, err
 	n.layer, n.left = layer, readChild(&in)
 	switch {
 	case in.End() != nil:
-		return keys, flaw.Malformed("tree node: %w", in.Err())
+		return keys, flaw.Malformed("tree node is broken, or has a field or a kind of CID that is not supported: %w", in.Err())
 	case count == 0 && (layer == anyLayer || n.left.absent()):
 		return keys, flaw.Malformed("tree has an empty node as its root or a leaf")
 	case layer == 0 && (children || !n.left.absent()):

@@ -26,6 +26,8 @@ type Repo struct {
 	DID string
 	// SignsPrev makes each commit name the last, as few hosts do.
 	SignsPrev bool
+	// Optional has more fields for each commit.
+	Optional map[string]any
 
 	mu      sync.Mutex
 	key     *secec.PrivateKey
@@ -156,6 +158,7 @@ func (r *Repo) signLocked(root atp.CID) {
 	if r.SignsPrev {
 		fields["prev"] = Link(r.head.CID)
 	}
+	maps.Copy(fields, r.Optional)
 	digest := sha256.Sum256(Encode(fields))
 	fields["sig"] = must(r.key.Sign(secec.RFC6979SHA256(), digest[:], signOptions))
 	r.head = must(verify.ParseCommit(Encode(fields)))
