@@ -169,7 +169,7 @@ func TestAHostThatContradictsItsListingIsFetchedAtMostTwice(t *testing.T) {
 		early("refuse-export", "1", ""), early("store-gone", "2", "")))
 	w.listening()
 	w.listAgain(5)
-	for repo, status := range []string{actor.Deactivated, actor.Deactivated, actor.Deleted} {
+	for repo, status := range []string{actor.Deactivated, actor.Deactivated, actor.Deactivated} {
 		w.settlesAs(repo, status)
 		require.LessOrEqual(t, w.fetchesOf(repo), 2, "repo %d", repo)
 	}

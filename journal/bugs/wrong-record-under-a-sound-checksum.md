@@ -19,4 +19,4 @@ Readers that compare a CID skip it, so a repair still gets the sound records of 
 
 **Tests.** `store.TestNoFlippedBitInAStoredRecordIsReadOrFolded` and `engine.TestARecordThatChangesInTheStoreIsRepairedAtItsFirstRead`.
 
-**Still open.** Only the root shows a row that is lost or stale, a record that the leader spoilt before it made the sum (`TestARecordThatWasStoredWrongIsNeverServed`), or a flip of the one bit that says a row has a sum.
+**Still open.** Only the root shows a row that is lost or stale, a record that the leader spoilt [while packing it](../refused-records.md#summing-at-verification-k106) (`TestARecordThatWasStoredWrongIsNeverServed`), or a flip of the one bit that says a row has a sum.
