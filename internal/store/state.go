@@ -8,6 +8,8 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/verify"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // NewState returns the state of an unknown repo, which has no ID.
@@ -182,4 +184,16 @@ func (v View) Timers(from Timer, until actor.Time, n int) (timers []Timer, err e
 		return StopUnless(len(timers) < n)
 	})
 	return timers, err
+}
+
+// versionOfStatesIn is VersionIn for the repos' states, which also tell of their records and commits.
+func (s Shard) versionOfStatesIn(batch []byte) (needed int) {
+	must(kv.EachRow(batch, func(r kv.Row) {
+		var state actor.State
+		if bytes.HasPrefix(r.Key, s.Key(kv.TagState)) && DecodeState(r.Value, &state) == nil &&
+			(state.RefusedRecords != 0 || state.Key.Unsupported() || verify.Commit{Block: []byte(state.Commit)}.HasOptionalFields()) {
+			needed = version.Seventh
+		}
+	}))
+	return needed
 }
