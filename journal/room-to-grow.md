@@ -38,9 +38,10 @@ The tree is rebuilt from paths and 36-byte CIDs, so the two cases that still fre
 |---|---|
 | A flag | Either default is wrong for someone, silently. |
 | Floats as strings | It changes the record. |
-| Tell clients apart | They send nothing that would. |
+| Only drop the JSON after two timeouts | Built first, and it unblocks the repo. But the real client showed what else it does: with no error handler, as in our own example, it throws, so any stranger's float would end the app's process. |
 
-So such an event has both `record` and `record_cbor`, and loses the first after two timeouts. The cost: a strict client's repo waits two minutes for each such record, and a handler that fails for that long gets only the bytes.
+So such an event has both `record` and `record_cbor`. The client is recognized by its handshake, which has Node's `ws` extension and no `User-Agent`, and gets only the bytes; any `User-Agent` overrules that.
+The two timeouts remain for a client that is not recognized, and for webhooks. The costs: a later `@atproto/tap` that reads floats must send a `User-Agent` until we drop the rule, and a handler that fails for two minutes gets only the bytes.
 
 ## Unknown messages
 

@@ -73,7 +73,7 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 		return // Upgrade has replied.
 	}
 
-	c := &connection{Service: s, conn: conn, claim: claim, acks: make(chan uint64, ackBatch), pacer: newPacer(conn)}
+	c := &connection{Service: s, conn: conn, claim: claim, acks: make(chan uint64, ackBatch), pacer: newPacer(conn), strict: isStrictClient(r)}
 	c.current.Store(events)
 	var acking, sending sync.WaitGroup
 	acking.Go(func() { cancel(c.readAcks()) })
@@ -114,6 +114,7 @@ type connection struct {
 	conn     *websocket.Conn
 	claim    *memory.Claim
 	pacer    *pacer
+	strict   bool
 	patience patience
 	acks     chan uint64
 	acked    atomic.Int64
@@ -130,7 +131,9 @@ func (c *connection) sendEvents(ctx, attached context.Context) error {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case err == nil:
-			c.claim.Keep(int64(cap(batch)))
+			if c.claim.Keep(int64(cap(batch))); c.strict {
+				simplifyInPlace(batch)
+			}
 			err = c.sendBatch(ctx, events, batch)
 		default:
 			c.cfg.Logger.Debug("/channel lost its queue, and attaches again", "reason", err)

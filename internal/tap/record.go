@@ -3,14 +3,16 @@ package tap
 import (
 	"bytes"
 	"encoding/base64"
+	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/feed"
 )
 
-// Some clients read floats, and others never ack an event that has one, which would block its repo for good. Nothing tells them apart
-// but that. So such a record is sent as JSON and as bytes, and as bytes alone once its event has been left unacked for long.
+// Some clients read floats. @atproto/tap throws on an event that has one, and never acks it, which would block its repo for good.
+// So such a record is sent as JSON and as bytes. It is sent as bytes alone to what looks like that client, and once it has been left unacked for long.
 
 const (
 	recordField = `,"record":`
@@ -40,7 +42,25 @@ func forStrictClients(event []byte) []byte {
 	return nil
 }
 
-// simplify does so for a run's events.
+// isStrictClient recognizes the handshake of Node's package ws, which @atproto/tap uses. Any User-Agent overrules it.
+func isStrictClient(r *http.Request) bool {
+	return r.UserAgent() == "" && strings.Contains(r.Header.Get("Sec-WebSocket-Extensions"), "client_max_window_bits")
+}
+
+// simplifyInPlace is forStrictClients for whole frames. Spaces keep their lengths, by which the hub follows a client.
+func simplifyInPlace(frames []byte) {
+	if !bytes.Contains(frames, []byte(bytesField)) {
+		return
+	}
+	for ; len(frames) > 0; frames = frames[frameSize(frames):] {
+		event := frameEvent(frames[:frameSize(frames)])
+		if simple := forStrictClients(event); simple != nil {
+			copy(event[copy(event, simple):], bytes.Repeat([]byte{' '}, len(event)))
+		}
+	}
+}
+
+// simplify is forStrictClients for a run's events.
 func (r *run) simplify() {
 	for i, frame := range r.events {
 		if frame == nil {

@@ -24,7 +24,7 @@ if (command === "index") {
   console.log(JSON.stringify((await tap[command](command.endsWith("Repos") ? args : args[0])) ?? null));
 } else {
   // Each event is appended to a file, in the wire's shape, before it is acked.
-  // With "fussy", one in fifty fails the first time. With "patient", an event that the client cannot parse is only logged.
+  // With "fussy", one in fifty fails the first time.
   const [journal, mood] = args;
   const failed = new Set();
   const onEvent = async (event, { ack }) => {
@@ -37,7 +37,6 @@ if (command === "index") {
     void ack();
   };
   const onError = (error) => {
-    if (mood === "patient") return console.error(error.message, error.cause?.message);
     if (error.cause?.message !== "planned" && !error.message.startsWith("failed to send ack")) throw error;
   };
   await tap.channel({ onEvent, onError }, { maxReconnectSeconds: 0.2 }).start();
