@@ -12,7 +12,7 @@ The price is one command after a restore from a file, also where nothing was los
 | A new field in the layout or the header | A restore begins a new layout. A marked mirror that gets a schedule uploads its short list as whole, and the next restore would believe that. An older program drops the field. |
 | **Two orders, `tracks-lost` and `tracks-whole`, of which the later holds** (kept) | Backups, salvages, the bucket and older programs already carry and merge orders. The first shard reads two rows for each census of a chosen mirror. |
 
-The bucket does not have all tracks if it holds a list from before orders had places, or the note `tracks-unlisted`, which a mirror of over two million chosen repos leaves (tracks-4). That note has no test, because of its size.
+The bucket does not have all tracks if it holds a list from before orders had places, or the note `tracks-unlisted`, which a mirror of over two million chosen repos leaves (tracks-4). No test has a mirror of that size, so only the reading of that note is tested.
 
 **An early retrack** (tracks-3) had the same place as the untrack in the backup, and lost the tie. Writing such rows one place higher would miss those that exist,
 and a recovered shard could write one before its list brought a later untrack. So only a list's rows are moved up, as they are merged.

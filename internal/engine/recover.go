@@ -77,6 +77,8 @@ func (n *Node) Recover(ctx context.Context, order Recovery) (RecoveryReport, err
 func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryReport, _ error) {
 	if order.AcceptPartial {
 		return report, n.refills.accept(ctx)
+	} else if n.cluster.Size() == 1 && len(order.Lost) == 0 && order.Exclusions == nil && !order.Confirmed && !n.Recovering() { // It may have been restored.
+		return n.describeLosses(ctx)
 	}
 	plan, err := n.cluster.PlanRecovery(ctx, order.Lost)
 	if err != nil {
@@ -84,10 +86,7 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 	}
 	report.Unfinished = len(n.closedShards()) > 0
 	if !order.Confirmed && len(plan.Lost)+len(plan.Forks) == 0 && !report.Unfinished {
-		if report.Refilling, err = n.refills.describe(ctx); err == nil && n.cfg.Chosen {
-			report.LosesTracks, err = n.settings.IsOn(ctx, orders.LostTracks)
-		}
-		return report, err
+		return n.describeLosses(ctx)
 	}
 	from, err := n.backupFor(ctx, order, plan.Forks)
 	if err != nil {
@@ -128,6 +127,13 @@ func (n *Node) recover(ctx context.Context, order Recovery) (report RecoveryRepo
 	}
 	n.introduce() // A copy may lack some repos of --dids.
 	return report, nil
+}
+
+func (n *Node) describeLosses(ctx context.Context) (report RecoveryReport, err error) {
+	if report.Refilling, err = n.refills.describe(ctx); err == nil && n.cfg.Chosen {
+		report.LosesTracks, err = n.settings.IsOn(ctx, orders.LostTracks)
+	}
+	return report, err
 }
 
 // recoveryDate is the one that the servers agree on, as the labels' places have it. But the positions in the apps' logs

@@ -92,4 +92,12 @@ func TestTracksThatGoWithAYieldingSalvageLeaveAMark(t *testing.T) {
 	w.start(func(c *Config) { c.Dir = restored.Dir })
 	w.converge(early, late)
 	require.Contains(t, w.node.Gaps().Names(), "loss")
+	for _, lost := range []bool{true, false} {
+		report, err := w.node.Recover(t.Context(), Recovery{})
+		require.NoError(t, err)
+		require.Equal(t, lost, report.LosesTracks)
+		_, err = w.node.Recover(t.Context(), Recovery{AllTracked: true})
+		require.NoError(t, err)
+	}
+	require.NotContains(t, w.node.Gaps().Names(), "loss")
 }
