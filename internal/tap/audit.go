@@ -11,7 +11,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // A hub holds events that it read long ago, and reads no further while nobody takes them. So it looks
@@ -39,7 +38,7 @@ type shardState struct {
 	Holder         store.Connection // of the consumer; zero if there is none, or it is being dropped
 	Erasures       uint32
 	Head, SetAside uint64
-	Lapsed         bool `cbor:",omitempty"` // the saved ack, from version.Sixth
+	Lapsed         bool `cbor:",omitempty"` // the saved ack
 }
 
 func readShardState(v store.View, _ struct{}) (shardState, error) {
@@ -51,9 +50,8 @@ func readShardState(v store.View, _ struct{}) (shardState, error) {
 	consumers, err := v.Consumers()
 	for _, c := range consumers {
 		if c.Name == Consumer && c.Dropped == 0 && err == nil {
-			if state.Holder = c.Holder; header.Format >= version.Sixth {
-				state.Lapsed, err = changelog.AckHasLapsed(v, header.Changes, c)
-			}
+			state.Holder = c.Holder
+			state.Lapsed, err = changelog.AckHasLapsed(v, header.Changes, c)
 		}
 	}
 	return state, err

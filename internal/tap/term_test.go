@@ -20,7 +20,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/handles"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/testenv"
-	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -75,16 +74,12 @@ func TestARunOfErasuresDoesNotSilenceTheWebhook(t *testing.T) {
 	}, testenv.Patience, leaseFor/2)
 }
 
-func TestALookSaysNothingOfALapseBeforeVersion6(t *testing.T) {
+func TestALookTellsOfALapse(t *testing.T) {
 	s := changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{Cluster: 1})
 	_, err := s.Open(changelog.Opening{Name: Consumer, Numbered: true})
 	require.NoError(t, err)
-	for _, at := range []int{version.PacksInColumns, version.Sixth} {
-		s.Update(func(u changelog.Update, _ *changelog.Consumers) {
-			u.Header.Format, u.Header.Changes.Start = at, u.Header.Changes.Head
-		})
-		state, err := readShardState(s.View, struct{}{})
-		require.NoError(t, err)
-		require.Equal(t, at == version.Sixth, state.Lapsed)
-	}
+	s.Update(func(u changelog.Update, _ *changelog.Consumers) { u.Header.Changes.Start = u.Header.Changes.Head })
+	state, err := readShardState(s.View, struct{}{})
+	require.NoError(t, err)
+	require.True(t, state.Lapsed)
 }

@@ -67,6 +67,9 @@ func (c contents) config(dir string) atmirror.Config {
 }
 
 func TestOpensReleasedData(t *testing.T) {
+	if *writeFormat != "" {
+		writeFixture(t, filepath.Join("testdata", "formats", *writeFormat))
+	}
 	fixtures, err := filepath.Glob("testdata/formats/*")
 	require.NoError(t, err)
 	require.NotEmpty(t, fixtures)

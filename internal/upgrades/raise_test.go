@@ -95,3 +95,16 @@ func TestARaiseGivesOrdersToWhatWasChosenBefore(t *testing.T) {
 		require.Equal(c, slices.Repeat([]struct{ Status string }{{"added"}}, 10), page.Orders, "of twelve, one was erased and one untracked")
 	})
 }
+
+// The fourth release has no field for a loss that the operator has accepted, and would forget one.
+func TestAProgramBelowVersion6IsShutOutBeforeTheNodeServes(t *testing.T) {
+	t.Parallel()
+	const fixture = "testdata/formats/5"
+	dir := copyNode(t, fixture)
+	startOffline(t.Context(), t, contentsOf(t, fixture).config(dir))
+	text, err := os.ReadFile(filepath.Join(dir, "cluster.json"))
+	require.NoError(t, err)
+	var file struct{ Format int }
+	require.NoError(t, json.Unmarshal(text, &file))
+	require.Equal(t, version.Oldest, file.Format)
+}

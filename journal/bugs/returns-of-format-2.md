@@ -10,6 +10,6 @@
 
 **Cost.** That pass also reads the load rows, and keeps a bit for each.
 
-**Left.** A mirror that an earlier release took past format 2 has had its pass. That matters only to a consumer that has not been granted the load since. An account that format 1 itself purged has no earlier row.
+**Left.** A raise from below version 6 repeats the pass (`../oldest-running-version.md`), but one that the fifth release did has not. That matters only to a consumer that has not been granted the load since. An account that format 1 itself purged has no earlier row.
 
 **Tests.** `TestAConsumerHearsWhyAnAccountThatReturnedInFormat2IsHidden`, `TestTheFirstPassRecordsTheReturnsOfFormat2`.
