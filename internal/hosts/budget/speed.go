@@ -24,7 +24,7 @@ const (
 	// LeastPatience is how long any request is waited for, or patienceFactor times as long as its host has lately kept silent.
 	LeastPatience  = 30 * time.Second
 	patienceFactor = 4
-	// Some hosts build a whole export before they answer, and the others tell little of a large one.
+	// Some hosts build a whole export before they answer, and the others tell little of a large one. A host that has yet to reply gets half of this.
 	exportPatience = 2 * time.Minute
 	// MaxPatience bounds a wait that no reply has justified. It leaves time for a repair within the ten minutes.
 	MaxPatience = 8 * time.Minute
@@ -138,16 +138,20 @@ func (h *Host) Window(now Time, r Route) int {
 func (h *Host) Terms(now Time, r Route, open int, awaited bool) Terms {
 	s := &h.routes[r].speed
 	stall := max(LeastPatience, min(patienceFactor*s.slowest, patienceFactor*MaxPatience))
-	first := stall
-	if r == Repo && (!awaited || s.slowest == 0) {
+	first, alive := stall, h.recent(now) && !h.hangs
+	switch {
+	case r != Repo || awaited && s.slowest > 0 || h.hangs:
+	case alive:
 		first = max(first, exportPatience)
+	default:
+		first = max(first, exportPatience/2)
 	}
 	if s.took > 0 { // Those ahead of it take their time too.
 		first += min(time.Duration(float64(open-1)*s.took/s.open*float64(time.Second)), first*(firstWindow-1))
-	} else if r == Repo && !awaited {
+	} else if r == Repo && !awaited && alive {
 		first *= time.Duration(min(open, firstWindow))
 	}
-	return Terms{First: first, Stall: stall, Open: open, Timeouts: s.timeouts, Alive: h.recent(now) && !h.hangs}
+	return Terms{First: first, Stall: stall, Open: open, Timeouts: s.timeouts, Alive: alive}
 }
 
 // slowest is the longest that the host has lately taken to answer anything.

@@ -78,6 +78,10 @@ func (h *slowHost) serve(ctx context.Context, p *Permit) {
 func (h *slowHost) load(t *testing.T, failovers time.Duration) (took time.Duration) {
 	withRig(t, 0, func(_ *testing.T, r *rig) {
 		h.rng, h.free = rand.New(rand.NewPCG(1, 2)), make([]time.Time, h.workers)
+		listing, err := r.brokers[0].Acquire(r.ctx, "h", budget.Listing, priority.Hot, true)
+		assert.NoError(t, err)
+		listing.Report(budget.Succeeded, budget.Headers{}, time.Millisecond)
+		listing.Finish(budget.Finish{})
 		for node := range 64 * len(r.brokers) {
 			r.wg.Go(func() {
 				for r.ctx.Err() == nil {
