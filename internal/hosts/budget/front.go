@@ -29,7 +29,7 @@ type front struct {
 func (h *Host) other(b *bucket) *bucket {
 	general, repo := &h.buckets[General], &h.buckets[Repo]
 	switch {
-	case h.apart == none || general.ledger.limit == 0 || repo.ledger.limit == 0:
+	case h.apart == none || max(general.ledger.limit, h.routes[General].last.Limit) == 0 || repo.ledger.limit == 0: // General may have been idle since its ledger began afresh.
 		return nil
 	case b == general:
 		return repo

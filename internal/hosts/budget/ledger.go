@@ -36,7 +36,7 @@ type ledger struct {
 	end       Time  // zero until the window's first request
 	bare      int   // successes running that had no headers
 
-	honoured bool // a window has been seen nearly spent
+	honoured int // the most that a window has been seen to hold
 	hidden   int  // how much of limit the host was found not to honour
 	step     int  // how much of that the next test reclaims
 	untested int  // requests, or their worth in windows, since the last test
@@ -57,7 +57,7 @@ func (l *ledger) used(now Time) int {
 // topRate is how fast to spend a window. Until the host has honoured most of
 // one it may be overstating, and all that is in flight at the true limit is refused.
 func (l *ledger) topRate() float64 {
-	if l.honoured {
+	if l.limit-l.honoured <= l.limit/8 {
 		return maxRate
 	}
 	return min(max(3*l.rate(), 2*firstRate), maxRate)
@@ -170,7 +170,7 @@ func (l *ledger) observe(now Time, h Headers, granted, counted, replied Time) {
 		}
 		l.seen, l.reset, l.remaining, l.end = true, h.Reset, h.Remaining, math.MaxInt64
 	}
-	l.honoured = l.honoured || h.Remaining <= h.Limit/8
+	l.honoured = max(l.honoured, h.Limit-h.Remaining)
 	if h.Window > 0 {
 		l.end = min(l.end, counted+h.Window)
 	} else {
@@ -194,5 +194,8 @@ func (l *ledger) overstated(honoured int) bool {
 		return false
 	}
 	l.hidden, l.step, l.untested = max(0, l.limit-honoured), 0, 0
+	if honoured < l.honoured*3/4 { // It has done better before, so this is tested at once.
+		l.honoured, l.untested = honoured, retestRequests
+	}
 	return true
 }

@@ -218,3 +218,27 @@ func TestAHiddenCountIsFoundThoughTheOtherRouteIsFirstToFindItOpenAgain(t *testi
 	w.run(time.Minute)
 	assert.Greater(t, w.ok, 540, "the host allows 600")
 }
+
+func TestAHiddenCountIsFoundWhateverItsPhaseThoughTheOtherRouteIsIdle(t *testing.T) {
+	for offset := 100 * ms; offset < 10*time.Second; offset += 300 * ms {
+		w := bluesky(1, 10*time.Second)
+		w.jobs[General], w.jobs[Repo] = 1, -1
+		w.run(time.Second)
+		w.jobs[General], w.stalled = -1, true
+		w.run(offset) // The stated window of exports begins so much after the hidden one.
+		w.jobs[Repo], w.stalled = 0, false
+		w.run(30 * time.Second)
+		w.run(time.Minute)
+		assert.Greater(t, w.ok, 510, "the host allows 600; offset %v", offset)
+	}
+}
+
+func TestALowLimitThatWasLearntInAnAccidentIsSoonUnlearnt(t *testing.T) {
+	w := newWorld(1, 100*ms, map[Route]*limiter{Repo: {limit: 200, window: 10 * time.Second}})
+	w.run(22 * time.Second)
+	w.front = &limiter{limit: 30, window: 10 * time.Second, bare: true}
+	w.run(19 * time.Second)
+	w.front = nil
+	w.run(100 * time.Second)
+	w.check(t, time.Minute, 20)
+}
