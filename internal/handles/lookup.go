@@ -17,7 +17,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/files"
-	"github.com/larkfeed/atmirror/internal/hosts/guard"
+	"github.com/larkfeed/atmirror/internal/hosts/client/guard"
 	"github.com/larkfeed/atmirror/internal/machine"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/net/publicsuffix"
 
-	hostbudget "github.com/larkfeed/atmirror/internal/hosts/budget"
+	hostbudget "github.com/larkfeed/atmirror/internal/hosts/limiter/budget"
 )
 
 const (

@@ -7,14 +7,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"slices"
-	"strings"
-
-	"github.com/tidwall/gjson"
 
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/verify/car"
+	"github.com/larkfeed/atmirror/internal/hosts/client"
+	"github.com/larkfeed/atmirror/internal/hosts/limiter/budget"
 )
 
 // Status asks the host about one account. Not every host has getRepoStatus, or
@@ -24,11 +21,10 @@ import (
 // ErrNoAnswer comes with the word of a server that the host redirects to, if there is one.
 func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status RepoStatus, err error) {
 	c := t.begin()
-	status, err = t.s.status(ctx, c, t.job.Host, did)
+	status, err = t.s.Status(ctx, c, t.job.Host, did)
 	defer func() { t.end(err, 0) }()
-	silent := c.redirected || c.unserved(err)
-	reply, _ := errors.AsType[*HTTPError](err)
-	broken := reply != nil && reply.Code == http.StatusInternalServerError
+	silent := c.Redirected || c.Unserved(err)
+	broken := client.HasStatus(err, http.StatusInternalServerError)
 	if !silent && err == nil {
 		t.s.standIns.Remove(t.job.Host)
 	}
@@ -36,9 +32,9 @@ func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status Re
 		return status, err
 	}
 	second := t.begin()
-	latest, failure := t.s.latestCommit(ctx, second, t.job.Host, did)
-	if t.routine && silent && !c.redirected {
-		if t.lacksBoth = second.unserved(failure); failure == nil && !latest.Missing && !latest.Redirected {
+	latest, failure := t.s.LatestCommit(ctx, second, t.job.Host, did)
+	if t.routine && silent && !c.Redirected {
+		if t.lacksBoth = second.Unserved(failure); failure == nil && !latest.Missing && !latest.Redirected {
 			t.s.noteStandIn(t.job.Host, false)
 		}
 	}
@@ -56,32 +52,20 @@ func (t *Turn) Status(ctx context.Context, did string, needHead bool) (status Re
 	return status, cmp.Or(err, ctx.Err())
 }
 
-// unserved reports whether a host has no such method. Some give a web page for every path that they do not know.
-func (c *call) unserved(err error) bool { return lacksMethod(err) || err != nil && c.standIn }
-
 // Exports asks a host that has no other way to say so whether it serves an account,
 // and at which commit. Only the export's header is read.
 func (t *Turn) Exports(ctx context.Context, did string, since atp.Rev) (RepoStatus, error) {
 	c := t.begin()
-	body, err := t.getRepo(ctx, c, did, since)
-	var root atp.CID
-	answered := err == nil
-	if answered {
-		header := car.FromStream(io.LimitReader(body, maxErrorBytes), make([]byte, 256))
-		root, err = header.Root() // A web page says nothing of the account.
-		body.Close()
-	}
+	status, err := t.s.ExportedHead(ctx, c, t.job.Host, did, since)
+	answered := c.Outcome == budget.Succeeded
+	t.job.Returned(answered || err == nil, 0)
 	switch {
-	case ctx.Err() == nil && c.redirected:
-		return RepoStatus{Active: err == nil, Redirected: true}, ErrNoAnswer
-	case ctx.Err() == nil && since != 0 && (lacksMethod(err) || answered && err != nil): // An empty difference may have no root.
+	case ctx.Err() == nil && c.Redirected:
+		return RepoStatus{Active: status.Active, Redirected: true}, ErrNoAnswer
+	case ctx.Err() == nil && since != 0 && (IsNoMethod(err) || answered && err != nil): // An empty difference may have no root.
 		return t.Exports(ctx, did, 0)
-	case ctx.Err() == nil && lacksMethod(err):
+	case ctx.Err() == nil && IsNoMethod(err):
 		return RepoStatus{}, ErrNoMethod
-	}
-	status := RepoStatus{Active: true, Head: root.Short()}
-	if err != nil {
-		status, err = statusOf(err)
 	}
 	if t.lacksBoth && err == nil && !status.Missing {
 		t.s.noteStandIn(t.job.Host, true)
@@ -91,12 +75,8 @@ func (t *Turn) Exports(ctx context.Context, did string, since atp.Rev) (RepoStat
 
 // IsEvasion reports whether a host has itself replied, in a way that some have for an account that they lack.
 func IsEvasion(err error) bool {
-	reply, ok := errors.AsType[*HTTPError](err)
-	return ok && reply.Code == http.StatusInternalServerError || errors.Is(err, ErrNoMethod)
+	return client.HasStatus(err, http.StatusInternalServerError) || errors.Is(err, ErrNoMethod)
 }
-
-// IsNoMethod reports whether a reply says that the host lacks the method.
-func IsNoMethod(err error) bool { return lacksMethod(err) }
 
 // Others is what the start of a host's listing shows, if it lacks some account.
 type Others struct {
@@ -144,82 +124,5 @@ func (s *Service) Export(ctx context.Context, host, did string, since atp.Rev) (
 	if !s.mayList(host) {
 		return nil, errors.New("the host may be banned")
 	}
-	return s.getRepo(ctx, &call{class: Repair}, host, did, since)
-}
-
-func (s *Service) getRepo(ctx context.Context, c *call, host, did string, since atp.Rev) (io.ReadCloser, error) {
-	c.url, c.maxBytes = host+getRepoPath+"?did="+url.QueryEscape(did), maxExportBytes
-	if since != 0 {
-		c.url += "&since=" + since.String()
-	}
-	return s.query(ctx, c)
-}
-
-// statusOf returns what a verdict says, or else the error.
-func statusOf(err error) (RepoStatus, error) {
-	if verdict, ok := errors.AsType[*RepoError](err); ok {
-		return verdict.Status(), nil
-	}
-	if stranger, ok := errors.AsType[*strangerError](err); ok {
-		status := stranger.verdict.Status()
-		status.Redirected = true
-		return status, nil
-	}
-	return RepoStatus{}, err
-}
-
-func (s *Service) status(ctx context.Context, c *call, host, did string) (RepoStatus, error) {
-	c.url = host + getStatusPath + "?did=" + url.QueryEscape(did)
-	reply, err := s.queryJSON(ctx, c)
-	if err != nil {
-		return statusOf(err)
-	}
-	l := parseAccount(reply)
-	if !reply.Get("active").IsBool() || l.DID != did {
-		return RepoStatus{}, errors.New("host's account status does not say whether this account is active")
-	}
-	return RepoStatus{Active: l.Active, Status: l.Status, Rev: l.Rev, Redirected: c.redirected}, nil
-}
-
-func (s *Service) latestCommit(ctx context.Context, c *call, host, did string) (RepoStatus, error) {
-	c.url = host + getLatestPath + "?did=" + url.QueryEscape(did)
-	reply, err := s.queryJSON(ctx, c)
-	if err != nil {
-		return statusOf(err)
-	}
-	latest := RepoStatus{Active: true, Redirected: c.redirected, Head: parseHead(reply.Get("cid"))}
-	if latest.Rev, err = atp.ParseRev(reply.Get("rev").Str); err != nil && latest.Head == 0 {
-		return RepoStatus{}, err
-	}
-	return latest, nil
-}
-
-// parseHead gives zero for what is not a CID.
-func parseHead(value gjson.Result) atp.ShortCID {
-	cid, _ := atp.ParseCID(value.Str)
-	return cid.Short()
-}
-
-// parseAccount reads a row of a listing, or a reply to getRepoStatus. A field of
-// the wrong type spoils nothing else. It keeps no part of the reply alive.
-func parseAccount(row gjson.Result) Listed {
-	l := Listed{Active: true}
-	row.ForEach(func(name, value gjson.Result) bool {
-		switch name.Str {
-		case "did":
-			l.DID = strings.Clone(value.Str)
-		case "rev":
-			l.Rev, _ = atp.RevFromText(value.Str)
-		case "head":
-			l.Head = parseHead(value)
-		case "active":
-			l.Active = value.Type != gjson.False
-		case "status":
-			if len(value.Str) <= maxStatusLen {
-				l.Status = strings.ToValidUTF8(strings.Clone(value.Str), "?")
-			}
-		}
-		return true
-	})
-	return l
+	return s.GetRepo(ctx, &client.Call{Class: Repair}, host, did, since)
 }

@@ -2,13 +2,14 @@ package hosts
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/hosts/client"
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/machine"
@@ -113,16 +114,28 @@ type Mirror = sweep.Mirror
 // Listed is one row of a host's listing.
 type Listed = sweep.Listed
 
-// RepoStatus is a host's answer about one account.
-type RepoStatus struct {
-	Active  bool
-	Status  string
-	Rev     atp.Rev      // zero if absent or malformed
-	Head    atp.ShortCID // likewise
-	Missing bool         // the host does not know the account
-	// Redirected is set if this is the word of a server that the host redirected to.
-	Redirected bool
-}
+// What callers need of package client.
+type (
+	RepoStatus = client.RepoStatus
+	RepoError  = client.RepoError
+	HTTPError  = client.HTTPError
+)
+
+// Likewise.
+var (
+	ErrRefused   = client.ErrRefused
+	Name         = client.Name
+	CheckContact = client.CheckContact
+	IsNoMethod   = client.IsNoMethod
+	PauseAskedBy = client.PauseAskedBy
+)
+
+// ErrNoAnswer means that a server has nothing of its own to say about an account.
+// It lacks the method, or redirects to another server.
+var ErrNoAnswer = errors.New("the server gives no answer of its own")
+
+// ErrUnknownHost means that the mirror does not list the host.
+var ErrUnknownHost = errors.New("not a host that this mirror lists")
 
 // HostStatus is one host on the status page.
 type HostStatus struct {

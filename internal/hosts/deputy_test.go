@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/larkfeed/atmirror/internal/hosts/permit"
 )
 
 func TestAHostIsAskedWhileItsOwnersShardHasNoLeader(t *testing.T) {
@@ -38,10 +36,10 @@ func TestAHostIsAskedWhileItsOwnersShardHasNoLeader(t *testing.T) {
 	defer cancel()
 	_, err := get(ctx, s, host)
 	require.NoError(t, err)
-	desk, _ := s.deputyDesks.Load(owner.id)
-	require.InDelta(t, 7, desk.(*permit.Desk).Standings()[host].ListRate, 0.01, "the deputy knows the saved limit")
+	c.eventually("the deputy is in office", func() bool { return s.seatOf(owner.id).deputy.Load() != nil })
+	require.InDelta(t, 7, s.seatOf(owner.id).deputy.Load().desk.Standings()[host].ListRate, 0.01, "the deputy knows the saved limit")
 
 	c.lead(owner.id, 0)
-	c.eventually("the deputy has gone", func() bool { _, open := s.deputyDesks.Load(owner.id); return !open })
+	c.eventually("the deputy has gone", func() bool { return !s.HasDeputy(owner.id) })
 	require.Eventually(t, asked, patience, time.Millisecond)
 }

@@ -19,10 +19,13 @@ func TestEachOrderToSweepReachesTheDeputiesOnce(t *testing.T) {
 		}}, c, c)
 		s.add, s.force = route(c, (*owner).add), route(c, (*owner).force)
 		var taken atomic.Int32
-		s.deputies.force = func(ctx context.Context, _ uint64, shard int) bool {
-			return s.forceAsDeputy(ctx, shard) && taken.Add(1) > 0
+		s.deputies.force = func(uint64) func(context.Context, int) (bool, error) {
+			return func(ctx context.Context, shard int) (bool, error) {
+				lists, err := s.forceAsDeputy(ctx, shard)
+				return lists && taken.Add(1) > 0, err
+			}
 		}
-		s.start(route(c, (*owner).exchange).CallEach)
+		s.startIn(c)
 		defer s.Close()
 
 		for order := 1; order <= 2; order++ { // The first comes before there are deputies.

@@ -10,7 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/hosts/guard"
+	"github.com/larkfeed/atmirror/internal/hosts/client"
+	"github.com/larkfeed/atmirror/internal/hosts/client/guard"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -143,7 +144,7 @@ func (s *Service) discover(ctx context.Context, r *relay) {
 		if ctx.Err() != nil {
 			return
 		}
-		if hasList = hasList || pages > 0; !hasList && lacksMethod(err) {
+		if hasList = hasList || pages > 0; !hasList && IsNoMethod(err) {
 			s.addFound(r.name) // It is a host itself.
 			err = nil
 		}
@@ -176,32 +177,40 @@ func (s *Service) addFound(host string) {
 
 func (s *Service) readHosts(ctx context.Context, r *relay) (banned []string, pages int, err error) {
 	// The first attempt must not wait for a relay that is down, since first loads wait for it.
-	relay, patient, seen := r.name, r.get().HostsTried, map[string]bool{"": true}
 	var large []string
-	for cursor := ""; pages < maxHostPages; pages++ {
-		rows, next, err := s.listHosts(ctx, relay, cursor, patient)
-		if pages == 0 && (err == nil || lacksMethod(err)) {
-			r.checkKind(s.areOthers(rows, relay))
+	pages, err = s.eachHostOf(ctx, r.name, r.get().HostsTried, r.checkKind, func(endpoint string, row client.ListedHost) {
+		if !row.Banned || s.cfg.IgnoreBans {
+			s.addFound(endpoint)
+			large = addIfLarge(large, endpoint, row.Accounts)
+		} else if name, err := Name(endpoint); err == nil && len(banned) < maxBanned {
+			banned = append(banned, name)
+		}
+	})
+	if err == nil {
+		r.update(func(state *RelayState) { state.Large = large })
+	}
+	return banned, pages, err
+}
+
+// eachHostOf visits the hosts that a relay lists, and the banned ones too. first is told whether the first page has others.
+func (s *Service) eachHostOf(ctx context.Context, relay string, patient bool, first func(bool), visit func(endpoint string, row client.ListedHost)) (pages int, _ error) {
+	for cursor, seen := "", map[string]bool{}; !seen[cursor]; pages++ {
+		if pages == maxHostPages {
+			return pages, errors.New("the list of hosts does not end")
+		}
+		rows, next, err := s.ListHosts(ctx, relay, cursor, patient)
+		if pages == 0 && (err == nil || IsNoMethod(err)) {
+			first(s.areOthers(rows, relay))
 		}
 		if err != nil {
-			return banned, pages, err
+			return pages, err
 		}
 		for _, row := range rows {
-			endpoint := endpointOf(row.name, relay, s.cfg.AllowNet)
-			if !row.banned || s.cfg.IgnoreBans {
-				s.addFound(endpoint)
-				large = addIfLarge(large, endpoint, row.accounts)
-			} else if name, err := Name(endpoint); err == nil && len(banned) < maxBanned {
-				banned = append(banned, name)
-			}
+			visit(endpointOf(row.Name, relay, s.cfg.AllowNet), row)
 		}
-		if seen[next] {
-			r.update(func(state *RelayState) { state.Large = large })
-			return banned, pages + 1, nil
-		}
-		cursor, seen[next] = next, true
+		cursor, seen[cursor] = next, true
 	}
-	return banned, pages, errors.New("the list of hosts does not end")
+	return pages, nil
 }
 
 // endpointOf adds a scheme to a bare host name. That is HTTPS, unless a relay
@@ -227,4 +236,16 @@ func (s *Service) FullName(host string) (string, error) {
 		relay = s.relays[0]
 	}
 	return Name(endpointOf(host, relay, s.cfg.AllowNet))
+}
+
+// addIfLarge takes one row of a relay's list of hosts.
+func addIfLarge(large []string, endpoint string, accounts int64) []string {
+	const leastAccounts, mostHosts = 10_000, 128
+	if accounts < leastAccounts || len(large) >= mostHosts {
+		return large
+	}
+	if name, err := Name(endpoint); err == nil {
+		large = append(large, name)
+	}
+	return large
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/hosts/limiter/permit"
 	"github.com/larkfeed/atmirror/internal/memnet"
 	"github.com/larkfeed/atmirror/internal/testenv"
 )
@@ -71,12 +71,13 @@ func refusalsOfALateRequest(t *testing.T, nodeFreezes bool) (refused int) {
 		var asking sync.WaitGroup
 		defer func() { thaw(); stop(); asking.Wait() }()
 		late := newService(cfg, c, c)
-		late.start(func(ctx context.Context, reqs map[int]permit.Request) (map[int]permit.Reply, error) {
+		late.limiter.ToLeaders = permit.Timed(func(ctx context.Context, reqs map[int]permit.TimedRequest) (map[int]permit.TimedReply, error) {
 			if nodeFreezes && held.Load() {
 				<-thawed.Done()
 			}
-			return route(c, (*owner).exchange).CallEach(ctx, reqs)
+			return route(c, exchange).CallEach(ctx, reqs)
 		})
+		late.start()
 		t.Cleanup(late.Close)
 
 		for range 8 {

@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
-	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/hosts/limiter/permit"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -26,6 +26,10 @@ import (
 const (
 	testShards = 4
 	patience   = time.Minute
+
+	getRepoPath   = "/xrpc/com.atproto.sync.getRepo"
+	listReposPath = "/xrpc/com.atproto.sync.listRepos"
+	listHostsPath = "/xrpc/com.atproto.sync.listHosts"
 )
 
 var loopback = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
@@ -67,7 +71,7 @@ func startNodes(t *testing.T, nodes int, config func(node int) Config) *testClus
 		s := newService(cfg, c, c)
 		s.add, s.force, s.report = route(c, (*owner).add), route(c, (*owner).force), route(c, (*owner).report)
 		s.relay = route(c, (*owner).relayState)
-		s.start(permit.Timed(route(c, (*owner).exchangeTimed).CallEach))
+		s.startIn(c)
 		c.nodes = append(c.nodes, s)
 		t.Cleanup(s.Close)
 	}
@@ -76,6 +80,20 @@ func startNodes(t *testing.T, nodes int, config func(node int) Config) *testClus
 		t.Cleanup(func() { c.shards[i].stop() })
 	}
 	return c
+}
+
+func exchange(o *owner, _ context.Context, req permit.TimedRequest) (permit.TimedReply, error) {
+	return o.desk.ExchangeTimed(req), nil
+}
+
+// startIn starts a service that is its own only deputy.
+func (s *Service) startIn(c *testCluster) {
+	s.limiter.ToLeaders = permit.Timed(route(c, exchange).CallEach)
+	s.deputies.add = func(uint64) func(context.Context, map[int][]finding) (struct{}, error) { return s.addAsDeputy }
+	if s.deputies.force == nil {
+		s.deputies.force = func(uint64) func(context.Context, int) (bool, error) { return s.forceAsDeputy }
+	}
+	s.start()
 }
 
 // lead moves a shard to a node.

@@ -8,8 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidwall/gjson"
-
+	"github.com/larkfeed/atmirror/internal/hosts/client"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -57,7 +56,7 @@ func (k *kind) isHostOr(saved bool) bool {
 // watchKind asks a source what it is, until it has answered.
 func (s *Service) watchKind(ctx context.Context, source string, k *kind) {
 	defer k.settle()
-	for waits := syncx.Doubling(firstRelayRetry, maxRelayRetry); ctx.Err() == nil; syncx.Sleep(ctx, waits.NextBackOff()) {
+	for waits := syncx.Doubling(firstRetry, maxRelayRetry); ctx.Err() == nil; syncx.Sleep(ctx, waits.NextBackOff()) {
 		if isHost, err := s.askKind(ctx, source); err == nil {
 			k.isHost.Store(&isHost)
 			return
@@ -74,15 +73,15 @@ var errKindUnknown = errors.New("the source does not show what it is")
 
 // askKind takes a source for a relay if it lists other hosts, and otherwise for a host if it does what only a host does.
 func (s *Service) askKind(ctx context.Context, source string) (isHost bool, err error) {
-	rows, _, err := s.listHosts(ctx, source, "", false)
-	if err != nil && !lacksMethod(err) {
+	rows, _, err := s.ListHosts(ctx, source, "", false)
+	if err != nil && !IsNoMethod(err) {
 		return false, err
-	} else if slices.ContainsFunc(rows, func(row listedHost) bool { return endpointOf(row.name, source, s.cfg.AllowNet) != source }) {
+	} else if slices.ContainsFunc(rows, func(row client.ListedHost) bool { return endpointOf(row.Name, source, s.cfg.AllowNet) != source }) {
 		return false, nil
 	}
-	c := &call{url: source + describeServerPath, class: Repair}
-	data, err := s.queryBytes(ctx, c)
-	if err == nil && !c.redirected && gjson.GetBytes(data, "availableUserDomains").IsArray() || (err == nil || lacksMethod(err)) && s.servesItsOwn(ctx, source) {
+	c := &client.Call{URL: source + describeServerPath, Class: Repair}
+	reply, err := s.QueryJSON(ctx, c)
+	if !c.Redirected && reply.Get("availableUserDomains").IsArray() || (err == nil || c.Unserved(err)) && s.servesItsOwn(ctx, source) {
 		return true, nil
 	}
 	return false, errKindUnknown
@@ -100,9 +99,9 @@ func (s *Service) servesItsOwn(ctx context.Context, source string) bool {
 		if s.cfg.HostOf(ctx, row.DID) != source {
 			return true
 		}
-		c := &call{class: Hot}
-		status, err := s.exportedHead(ctx, c, source, row.DID, 0)
-		return err != nil || !status.Active || c.redirected
+		c := &client.Call{Class: Hot}
+		status, err := s.ExportedHead(ctx, c, source, row.DID, 0)
+		return err != nil || !status.Active || c.Redirected
 	})
 }
 

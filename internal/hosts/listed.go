@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
-	"time"
 
+	"github.com/larkfeed/atmirror/internal/hosts/client"
+	"github.com/larkfeed/atmirror/internal/hosts/limiter/permit"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 )
 
@@ -34,11 +36,7 @@ func (s *Service) listOwnRepos(ctx context.Context, host, cursor string, class C
 
 // markDown tells package sweep that a request was not made, since its host is down.
 func markDown(err error) error {
-	type downError interface {
-		error
-		RetryIn() time.Duration
-	}
-	if _, down := errors.AsType[downError](err); down {
+	if errors.As(err, new(*permit.DownError)) {
 		return fmt.Errorf("%w: %w", sweep.ErrDown, err)
 	}
 	return err
@@ -49,9 +47,9 @@ func (s *Service) refuseRelay(ctx context.Context, host string) error {
 	if _, ok := s.plainHosts.Load(host); ok {
 		return nil
 	}
-	rows, _, err := s.listHosts(ctx, host, "", true)
+	rows, _, err := s.ListHosts(ctx, host, "", true)
 	switch {
-	case err != nil && (ctx.Err() != nil || slices.Contains(s.relays, host) && !lacksMethod(err)):
+	case err != nil && (ctx.Err() != nil || slices.Contains(s.relays, host) && !IsNoMethod(err)):
 		return err
 	case s.areOthers(rows, host):
 		return fmt.Errorf("%w: %w", sweep.ErrHopeless, errRelay)
@@ -61,6 +59,18 @@ func (s *Service) refuseRelay(ctx context.Context, host string) error {
 }
 
 // areOthers reports whether the first page of a server's list of hosts is a relay's.
-func (s *Service) areOthers(rows []listedHost, server string) bool {
-	return len(rows) > 0 && !slices.ContainsFunc(rows, func(row listedHost) bool { return endpointOf(row.name, server, s.cfg.AllowNet) == server })
+func (s *Service) areOthers(rows []client.ListedHost, server string) bool {
+	return len(rows) > 0 && !slices.ContainsFunc(rows, func(row client.ListedHost) bool { return endpointOf(row.Name, server, s.cfg.AllowNet) == server })
+}
+
+// listRepos tells package sweep which failures are worth another try.
+func (s *Service) listRepos(ctx context.Context, host, cursor string, class Class) (sweep.Page, error) {
+	page, err := s.ListRepos(ctx, host, cursor, class)
+	switch {
+	case cursor != "" && client.HasStatus(err, http.StatusBadRequest):
+		err = fmt.Errorf("%w: %w", sweep.ErrBadCursor, err)
+	case cursor == "" && IsNoMethod(err), errors.Is(err, ErrRefused):
+		err = fmt.Errorf("%w: %w", sweep.ErrHopeless, err)
+	}
+	return page, err
 }

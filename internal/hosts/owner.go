@@ -15,7 +15,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/hosts/limiter/permit"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -89,7 +89,7 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.relieveDeputy(id)()
-	o := s.newOwner(ctx, shard, s.newDesk())
+	o := s.newOwner(ctx, shard, s.limiter.NewDesk())
 	for _, name := range s.relays {
 		if s.cluster.ShardOf(name) == id {
 			o.relays[name] = &relay{o: o, name: name, gap: syncx.NewSignal()}
@@ -114,7 +114,7 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 			})
 		})
 	}
-	wg.Go(func() { s.keepLease(ctx, id, o.desk, shard.Confirm) })
+	wg.Go(func() { s.limiter.KeepLease(ctx, id, o.desk, shard.Confirm) })
 	loop(saveInterval, func() error { return o.save(ctx) })
 	loop(rescanInterval, func() error {
 		return shard.WantedHosts(func(host string, c Class) { s.Notify(id, host, c) })
@@ -270,14 +270,6 @@ func (o *owner) save(ctx context.Context) error {
 	return nil
 }
 
-func (o *owner) exchange(_ context.Context, req permit.Request) (permit.Reply, error) {
-	return o.desk.Exchange(req), nil
-}
-
-func (o *owner) exchangeTimed(_ context.Context, req permit.TimedRequest) (permit.TimedReply, error) {
-	return o.desk.ExchangeTimed(req), nil
-}
-
 func (s *Service) hostsPerShard() int { return 2 * s.maxHosts / s.cluster.Shards() }
 
 // add makes hosts known, durably. Anybody can name any number of hosts, and nothing tells a true one from the rest
@@ -372,3 +364,6 @@ func (s *Service) Sweep(ctx context.Context, host string) error {
 	}
 	return err
 }
+
+// OwnerOf returns the shard that keeps the budget of a URL's host.
+func (s *Service) OwnerOf(target string) int { return s.cluster.ShardOf(originOf(target)) }

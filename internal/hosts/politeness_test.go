@@ -80,8 +80,7 @@ func TestHostsThatHangLeaveSlotsForRepairsAndTheDirectory(t *testing.T) {
 		fmt.Fprint(w, "here")
 	}
 	directory := serve(t, handler)
-	s := startCluster(t, 1, Config{AllowNet: loopback, Trusted: []string{directory}}).nodes[0]
-	s.slots = newPools(sockets)
+	s := startCluster(t, 1, Config{AllowNet: loopback, Trusted: []string{directory}, Sockets: sockets}).nodes[0]
 	ctx, cancel := context.WithCancel(t.Context())
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -118,7 +117,7 @@ func TestQuestionsOfFirstLoadsDoNotFloodARelay(t *testing.T) {
 		fmt.Fprintf(w, `{"did":%q,"active":true}`, r.FormValue("did"))
 	})
 	s := startCluster(t, 1, Config{AllowNet: loopback, Relays: []string{relay}}).nodes[0]
-	allowed := s.slots.questions(1)
+	allowed := s.questionsPerRelay()
 	for range allowed { // A relay that has answered nothing gets fewer still.
 		_, err := s.AskRelay(t.Context(), s.Relays()[0], "did:web:earlier.test", Backfill)
 		require.NoError(t, err)
@@ -141,11 +140,4 @@ func TestQuestionsOfFirstLoadsDoNotFloodARelay(t *testing.T) {
 	wg.Wait()
 	assert.Equal(t, allowed, most.Load())
 	assert.EqualValues(t, 4*maxQuestions, asked.Load())
-}
-
-func TestAContactStaysInsideItsHeader(t *testing.T) {
-	require.NoError(t, CheckContact("https://example.com/about (ops)"))
-	for _, contact := range []string{"a\r\nX-Other: b", "ops@exämple.com", strings.Repeat("a", 201)} {
-		require.Error(t, CheckContact(contact), contact)
-	}
 }

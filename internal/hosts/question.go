@@ -2,32 +2,25 @@ package hosts
 
 import (
 	"context"
-	"errors"
-	"io"
-	"time"
 
-	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/hosts/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/client"
+	"github.com/larkfeed/atmirror/internal/hosts/limiter/budget"
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
-	"github.com/larkfeed/atmirror/internal/verify/car"
 )
 
 // unchanged is a [sweep.Asker]. It only sorts out the answers that are no news. The repo's shard asks again about any other, and judges.
 func (s *Service) unchanged(ctx context.Context, host string, repo sweep.Held, atCommit bool) (bool, error) {
 	const byStatus, byCommit, byExport, byWholeExport = 0, 1, 2, 3
-	ways := [...]func(*call) (RepoStatus, error){
-		byStatus:      func(c *call) (RepoStatus, error) { return s.status(ctx, c, host, repo.DID) },
-		byCommit:      func(c *call) (RepoStatus, error) { return s.latestCommit(ctx, c, host, repo.DID) },
-		byExport:      func(c *call) (RepoStatus, error) { return s.exportedHead(ctx, c, host, repo.DID, repo.Rev) },
-		byWholeExport: func(c *call) (RepoStatus, error) { return s.exportedHead(ctx, c, host, repo.DID, 0) },
+	ways := [...]func(*client.Call) (RepoStatus, error){
+		byStatus:      func(c *client.Call) (RepoStatus, error) { return s.Status(ctx, c, host, repo.DID) },
+		byCommit:      func(c *client.Call) (RepoStatus, error) { return s.LatestCommit(ctx, c, host, repo.DID) },
+		byExport:      func(c *client.Call) (RepoStatus, error) { return s.ExportedHead(ctx, c, host, repo.DID, repo.Rev) },
+		byWholeExport: func(c *client.Call) (RepoStatus, error) { return s.ExportedHead(ctx, c, host, repo.DID, 0) },
 	}
 	first := byStatus
-	switch known, _ := s.standIns.Peek(host); {
-	case known.running < lacksAfter || time.Since(known.at) > lacksFor:
-	case !known.renewing && time.Since(known.at) > lacksFor/2:
-		known.renewing = true
-		s.standIns.Add(host, known)
+	switch known, lacks := s.standInFor(host); {
+	case !lacks:
 	case known.export && known.whole:
 		first = byWholeExport
 	case known.export:
@@ -37,15 +30,15 @@ func (s *Service) unchanged(ctx context.Context, host string, repo sweep.Held, a
 	}
 	metPage := false // The host may only have been unwell then, and an export can ignore an account's status.
 	for way := first; way < len(ways); way++ {
-		c := &call{class: priority.Question}
+		c := &client.Call{Class: priority.Question}
 		status, err := ways[way](c)
 		switch {
-		case c.redirected:
+		case c.Redirected:
 			return false, nil
-		case c.unserved(err), way == byExport && err != nil && c.outcome == budget.Succeeded: // An empty difference may have no root.
-			metPage = metPage || c.standIn
+		case c.Unserved(err), way == byExport && err != nil && c.Outcome == budget.Succeeded: // An empty difference may have no root.
+			metPage = metPage || c.StandIn
 			continue
-		case err != nil && (c.outcome == budget.Succeeded || IsEvasion(err)):
+		case err != nil && (c.Outcome == budget.Succeeded || IsEvasion(err)):
 			return false, nil
 		case err != nil:
 			return false, markDown(err)
@@ -61,15 +54,4 @@ func (s *Service) unchanged(ctx context.Context, host string, repo sweep.Held, a
 		return status.Active && !metPage && (sameCommit || !atCommit), nil
 	}
 	return false, nil
-}
-
-// exportedHead reads only the header of an export.
-func (s *Service) exportedHead(ctx context.Context, c *call, host, did string, since atp.Rev) (RepoStatus, error) {
-	body, err := s.getRepo(ctx, c, host, did, since)
-	if err != nil {
-		return statusOf(err)
-	}
-	header := car.FromStream(io.LimitReader(body, maxErrorBytes), make([]byte, 256))
-	root, err := header.Root()
-	return RepoStatus{Active: true, Head: root.Short()}, errors.Join(err, body.Close())
 }

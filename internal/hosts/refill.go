@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/hosts/client"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 )
 
@@ -120,7 +121,12 @@ func (s *Service) Regain(ctx context.Context, shard int, loaded map[string]bool)
 	if s.cfg.Discover && len(s.relays) > 0 {
 		var errs []error
 		for _, relay := range s.relays {
-			errs = append(errs, s.eachHostOf(ctx, relay, func(host string) { add(host, relayed) }))
+			pages, err := s.eachHostOf(ctx, relay, false, func(bool) {}, func(host string, _ client.ListedHost) { add(host, relayed) })
+			if pages == 0 && IsNoMethod(err) { // It is a host itself.
+				add(relay, relayed)
+				err = nil
+			}
+			errs = append(errs, err)
 		}
 		if !slices.Contains(errs, nil) {
 			return fmt.Errorf("no relay lists its hosts: %w", errors.Join(errs...))
@@ -128,22 +134,4 @@ func (s *Service) Regain(ctx context.Context, shard int, loaded map[string]bool)
 	}
 	_, err := s.add.Call(ctx, shard, found)
 	return err
-}
-
-// eachHostOf visits the banned ones too. A source that is a host itself has none.
-func (s *Service) eachHostOf(ctx context.Context, relay string, visit func(host string)) error {
-	for cursor, seen := "", map[string]bool{}; !seen[cursor] && len(seen) < maxHostPages; {
-		rows, next, err := s.listHosts(ctx, relay, cursor, false)
-		if cursor == "" && lacksMethod(err) {
-			visit(relay)
-			return nil
-		} else if err != nil {
-			return err
-		}
-		for _, row := range rows {
-			visit(endpointOf(row.name, relay, s.cfg.AllowNet))
-		}
-		cursor, seen[cursor] = next, true
-	}
-	return nil
 }

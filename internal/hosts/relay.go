@@ -24,8 +24,8 @@ const (
 	// The list is read again after leastRelayRest, and at most relayRestPerPage more for each of its pages: a day for 40 million accounts.
 	leastRelayRest, relayRestPerPage = 90 * time.Second, 2 * time.Second
 
-	firstRelayRetry = time.Second
-	maxRelayRetry   = 4 * time.Minute
+	firstRetry    = time.Second
+	maxRelayRetry = 4 * time.Minute
 	// pagesPerSave is how many pages a new owner may have to read again.
 	pagesPerSave = 16
 )
@@ -117,7 +117,7 @@ func (r *relay) readTakedowns(ctx context.Context) {
 		r.update(func(s *RelayState) { s.Failing, s.Done = true, false }) // Asking about each chosen repo is cheaper.
 		return
 	}
-	for waits := syncx.Doubling(firstRelayRetry, maxRelayRetry); ctx.Err() == nil; {
+	for waits := syncx.Doubling(firstRetry, maxRelayRetry); ctx.Err() == nil; {
 		if r.get().read() {
 			if r.rest(ctx); !r.get().read() {
 				syncx.Sleep(ctx, gapDelay)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/larkfeed/atmirror/internal/hosts/client"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -113,6 +114,15 @@ func (s *Service) watchRelay(ctx context.Context, name string, v *relayView, kno
 	}
 }
 
+// questionsPerRelay leaves half of the named slots for the relays' lists and the directory.
+func (s *Service) questionsPerRelay() int64 {
+	return int64(min(max(1, s.NamedSlots()/2/len(s.relays)), maxQuestions))
+}
+
+func (s *Service) isLarge(host string) bool {
+	return slices.ContainsFunc(s.relays, func(relay string) bool { return slices.Contains(s.Relay(relay).Large, host) })
+}
+
 // Relays returns the Names of the stream's sources.
 func (s *Service) Relays() []string { return s.relays }
 
@@ -187,10 +197,10 @@ func (s *Service) AskRelay(ctx context.Context, relay, did string, class Class) 
 		v.answered.Add(1)
 		v.failures.Store(0)
 	} else if ctx.Err() == nil {
-		v.lacks.Store(lacksMethod(err))
+		v.lacks.Store(IsNoMethod(err))
 		v.failures.Store(min(v.failures.Load()+1, maxRelayFailures))
 	}
-	if lacksMethod(err) {
+	if IsNoMethod(err) {
 		return RepoStatus{}, ErrNoMethod
 	}
 	// A relay that passes the question on may pass it to the host, which cannot lift its takedown.
@@ -207,5 +217,5 @@ func (s *Service) askInTurn(ctx context.Context, v *relayView, relay, did string
 		}
 		defer v.questions.Release(1)
 	}
-	return s.status(ctx, &call{class: class}, relay, did)
+	return s.Status(ctx, &client.Call{Class: class}, relay, did)
 }

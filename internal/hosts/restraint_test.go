@@ -16,6 +16,7 @@ import (
 
 func TestRetryAfterHoldsForTheCallersNextTry(t *testing.T) {
 	t.Parallel()
+	const maxRefusals = 2
 	var refusals atomic.Int32
 	host := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/refused" {
@@ -33,7 +34,7 @@ func TestRetryAfterHoldsForTheCallersNextTry(t *testing.T) {
 	}()
 	for range 3 {
 		_, err := get(t.Context(), s, host+"/refused")
-		require.Equal(t, &HTTPError{http.StatusTooManyRequests}, err)
+		require.Equal(t, &HTTPError{Code: http.StatusTooManyRequests}, err)
 	}
 	require.EqualValues(t, maxRefusals, refusals.Load())
 }
@@ -49,15 +50,6 @@ func TestAHostWhoseProxyCannotReachItIsLeftAlone(t *testing.T) {
 		}
 		require.Error(t, err, "requests go on after %d", status)
 	}
-}
-
-func TestOnlyAWebPageThatSucceedsStandsInForAHost(t *testing.T) {
-	standsIn := func(status int, kind string) bool {
-		return headersOf(&http.Response{StatusCode: status, Header: http.Header{"Content-Type": {kind}}}, time.Now()).StandIn
-	}
-	require.True(t, standsIn(http.StatusOK, "text/html; charset=utf-8"))
-	require.False(t, standsIn(http.StatusOK, "application/json"))
-	require.False(t, standsIn(http.StatusTooManyRequests, "text/html"))
 }
 
 func TestABanBreaksOffTheListingUnderWay(t *testing.T) {

@@ -1,17 +1,12 @@
-// Package hosts is everything that the mirror asks of other people's servers.
+// Package hosts is everything that the mirror asks of other people's servers. It has three parts:
 //
-// Each host has one owner, the leader of the shard that its name hashes to. The
-// owner keeps the host's budget and lists its repos. Any node may make requests,
-// but each needs a permit from the owner. The subpackages do the parts:
+//	client   makes one request
+//	limiter  decides when a request may go, and how long to wait for it
+//	hosts    is the crawler, which decides what to ask for
 //
-//	guard     which addresses may be dialled, and how slow or large a reply may be
-//	budget    when a host can take another request
-//	permit    sharing that among nodes, in order of urgency
-//	claim     who does that for a shard with no leader
-//	dispatch  which wanted repo a node works on next
-//	sweep     when and how a host is listed
-//
-// This package joins them to the cluster and speaks the protocol.
+// The crawler finds hosts, reads what the relays say of them, lists their repos (package sweep), and
+// starts the work on those that are wanted (package dispatch). Each host has one owner, the leader of the
+// shard that its name hashes to, which lists it and saves its state. Any node may fetch from it.
 package hosts
 
 import (
@@ -19,20 +14,20 @@ import (
 	"context"
 	"log/slog"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/files"
-	"github.com/larkfeed/atmirror/internal/hosts/claim"
+	"github.com/larkfeed/atmirror/internal/hosts/client"
+	"github.com/larkfeed/atmirror/internal/hosts/client/guard"
 	"github.com/larkfeed/atmirror/internal/hosts/dispatch"
-	"github.com/larkfeed/atmirror/internal/hosts/guard"
-	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/hosts/limiter"
+	"github.com/larkfeed/atmirror/internal/hosts/limiter/permit"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -44,30 +39,23 @@ const maxRemembered = 1 << 16
 type Service struct {
 	cfg     Config
 	log     *slog.Logger
-	cluster placement
+	cluster limiter.Placement
 	relays  []string // as Names
-	trusted map[string]bool
 
-	client      *guard.Client
-	slots       *pools
-	broker      *permit.Broker
-	claims      *claim.Node
-	deputies    deputies
-	deputyDesks sync.Map // of *permit.Desk, by shard
-	seats       sync.Map // of *seat, by shard
-	dispatcher  *dispatch.Dispatcher
-	sweeps      *sweep.Node
-	found       finds
-	seedFailed  atomic.Pointer[time.Time] // when its run of failures began
-	maxHosts    int
-	refused     *lru.Cache[subject, time.Time] // until when each must not be asked for
-	outwaited   *lru.Cache[subject, timeouts]
-	servers     *lru.Cache[string, string]  // by host, where its last request went
-	standIns    *lru.Cache[string, standIn] // by host that lacks getRepoStatus
-	plainHosts  sync.Map                    // the names of those found not to be relays
-	suspicions  suspicions
-	views       map[string]*relayView // by relay
-	bansKnown   chan struct{}
+	*client.Client
+	guard      *guard.Client
+	limiter    *limiter.Limiter
+	deputies   deputies
+	seats      sync.Map // of *seat, by shard
+	dispatcher *dispatch.Dispatcher
+	sweeps     *sweep.Node
+	found      finds
+	maxHosts   int
+	standIns   *lru.Cache[string, standIn] // by host that lacks getRepoStatus
+	plainHosts sync.Map                    // the names of those found not to be relays
+	suspicions suspicions
+	views      map[string]*relayView // by relay
+	bansKnown  chan struct{}
 
 	add    method[[]finding, struct{}]
 	force  method[string, bool]
@@ -83,12 +71,7 @@ type Service struct {
 	owners map[int]*owner
 }
 
-// placement and method are the parts of package cluster that the service uses.
-type placement interface {
-	Shards() int
-	ShardOf(key string) int
-}
-
+// method is the part of package rpc that the service uses.
 type method[Req, Resp any] interface {
 	Call(ctx context.Context, shard int, req Req) (Resp, error)
 	CallEach(ctx context.Context, reqs map[int]Req) (map[int]Resp, error)
@@ -103,72 +86,72 @@ func New(cfg Config, c *cluster.Cluster, mirror Mirror) *Service {
 	s.report = rpc.Register(c.Calls(), "hosts.report", rpc.Leader, s.reportOn)
 	s.relay = rpc.Register(c.Calls(), "hosts.relay", rpc.Leader, atOwner(s, confirmed((*owner).relayState)))
 	s.describe = rpc.Register(c.Calls(), "hosts.describe", rpc.Leader, atOwner(s, (*owner).describe))
-	s.deputies = s.registerDeputies(c)
-	s.start(s.timedOnceRaised(
-		rpc.Register(c.Calls(), "hosts.permits", rpc.Leader, atOwner(s, (*owner).exchange)).CallEach,
-		permit.Timed(rpc.Register(c.Calls(), "hosts.permits.timed", rpc.Leader, atOwner(s, (*owner).exchangeTimed)).CallEach)))
+	add := rpc.RegisterNode(c.Calls(), "hosts.deputy.add", s.addAsDeputy)
+	force := rpc.RegisterNode(c.Calls(), "hosts.deputy.force", s.forceAsDeputy)
+	s.deputies.add = func(node uint64) func(context.Context, map[int][]finding) (struct{}, error) {
+		return limiter.ToNode(add, node)
+	}
+	s.deputies.force = func(node uint64) func(context.Context, int) (bool, error) { return limiter.ToNode(force, node) }
+	s.limiter.Register(c, s.deskOf)
+	s.start()
 	return s
 }
 
-func newService(cfg Config, c placement, mirror Mirror) *Service {
-	sockets := cmp.Or(cfg.Sockets, files.Hosts)
+func newService(cfg Config, c limiter.Placement, mirror Mirror) *Service {
 	s := &Service{
-		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cluster: c, trusted: map[string]bool{},
-		client: guard.NewClient(cfg.AllowNet, sockets), slots: newPools(sockets), owners: map[int]*owner{},
+		cfg: cfg, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cluster: c, maxHosts: MaxHosts,
+		owners: map[int]*owner{}, views: map[string]*relayView{}, bansKnown: make(chan struct{}),
 	}
-	s.client.Net, s.maxHosts = cfg.Net, MaxHosts
-	s.refused, _ = lru.New[subject, time.Time](maxRefused) // It fails only for a size of 0.
-	s.outwaited, _ = lru.New[subject, timeouts](maxRefused)
-	s.servers, _ = lru.New[string, string](maxServers)
-	s.standIns, _ = lru.New[string, standIn](maxRemembered)
-	s.views, s.bansKnown = map[string]*relayView{}, make(chan struct{})
-	s.suspicions.raised = syncx.NewSignal()
-	s.claims, s.deputies = claim.NewNode(), s.alone()
-	s.dispatcher = dispatch.New(s.log)
+	s.standIns, _ = lru.New[string, standIn](maxRemembered) // It fails only for a size of 0.
+	s.suspicions.raised, s.dispatcher = syncx.NewSignal(), dispatch.New(s.log)
 	s.sweeps = sweep.NewNode(sweep.Config{List: s.listOwnRepos, Ask: s.unchanged, Mirror: mirror, Log: s.log, Chosen: cfg.Chosen})
-	for _, relay := range cfg.Relays {
-		if name, ok := s.trust(relay); ok {
-			s.relays, s.views[name] = append(s.relays, name), newRelayView(s.slots.questions(len(cfg.Relays)))
+	trusted := map[string]bool{}
+	for i, server := range slices.Concat(cfg.Relays, cfg.Trusted) {
+		if name := originOf(server); name == "" {
+			s.log.Warn("ignoring a relay or directory whose URL names no HTTP host")
+		} else if trusted[name] = true; i < len(cfg.Relays) {
+			s.relays = append(s.relays, name)
 		}
 	}
-	for _, other := range cfg.Trusted {
-		s.trust(other)
+
+	limits := limiter.Config{Placement: c, Essential: trusted, Raised: s.hasSeventh}
+	if limits.Limits, _ = s.parseLimits(cfg.Limits); cfg.LocalRows != nil { // They have been checked.
+		limits.Restore, limits.AsDeputy = s.restoreBudgets, s.listAsDeputy
+	}
+	sockets := cmp.Or(cfg.Sockets, files.Hosts)
+	s.limiter, s.guard = limiter.New(limits), guard.NewClient(cfg.AllowNet, sockets)
+	s.guard.Net = cfg.Net
+	s.Client = client.New(client.Config{
+		Trusted: trusted, Logins: cfg.Logins, OnTrustedReply: cfg.OnTrustedReply, Seed: cfg.Seed, Contact: cfg.Contact,
+		Joined: s.awaitJoin, IsLarge: s.isLarge, Log: s.log,
+	}, s.guard, sockets, s.limiter.Broker)
+	for _, name := range s.relays {
+		s.views[name] = newRelayView(s.questionsPerRelay())
 	}
 	return s
 }
 
-// trust exempts the host of a URL, which may be a WebSocket's, from the guard.
-func (s *Service) trust(rawURL string) (name string, ok bool) {
-	u, err := url.Parse(rawURL)
-	if err == nil {
+// originOf returns the Name of the host of a URL, which may be a WebSocket's, or "".
+func originOf(target string) (name string) {
+	if u, err := url.Parse(target); err == nil {
 		u.User, u.Scheme = nil, strings.Replace(u.Scheme, "ws", "http", 1)
-		name, err = origin(u)
+		name, _ = client.Origin(u)
 	}
-	if err != nil {
-		s.log.Warn("ignoring a relay or directory whose URL names no HTTP host")
-		return "", false
-	}
-	s.trusted[name] = true
-	return name, true
+	return name
 }
 
-func (s *Service) timedOnceRaised(untimed, timed permit.Send) permit.Send {
-	return func(ctx context.Context, reqs map[int]permit.Request) (map[int]permit.Reply, error) {
-		if s.hasSeventh() {
-			return timed(ctx, reqs)
-		}
-		return untimed(ctx, reqs)
+// awaitJoin waits until hosts have owners.
+func (s *Service) awaitJoin(ctx context.Context) bool {
+	for s.cluster.Shards() == 0 && ctx.Err() == nil {
+		syncx.Sleep(ctx, announceInterval)
 	}
+	return ctx.Err() == nil
 }
 
-func (s *Service) start(send permit.Send) {
+func (s *Service) start() {
 	ctx, stop := context.WithCancel(context.Background())
-	s.stop, s.broker = stop, permit.NewBroker(s.cluster.ShardOf, s.viaDeputies(send))
-	s.background.Go(func() { s.broker.Run(ctx) })
-	s.background.Go(func() { s.claims.Run(ctx, s.deputies.ask) })
-	if s.cfg.LocalRows != nil {
-		s.background.Go(func() { s.watchLeaders(ctx) })
-	}
+	s.stop = stop
+	s.background.Go(func() { s.limiter.Run(ctx) })
 	s.background.Go(func() { s.deliverSuspicions(ctx) })
 	s.background.Go(func() { s.watchRelays(ctx) })
 	if s.cfg.lists() {
@@ -177,19 +160,15 @@ func (s *Service) start(send permit.Send) {
 	}
 }
 
-// newDesk returns a desk for one shard's hosts.
-func (s *Service) newDesk() *permit.Desk {
-	d := permit.NewDesk(s.broker.Node(), func(host string) bool { return s.trusted[host] })
-	d.Shards = s.cluster.Shards()
-	d.Limits, _ = s.parseLimits(s.cfg.Limits) // They have been checked.
-	return d
-}
-
 // Close stops the service's background work.
 func (s *Service) Close() {
 	s.stop()
 	s.background.Wait()
-	s.client.Close()
+	s.guard.Close()
+}
+
+func (s *Service) deskOf(shard int) (*permit.Desk, error) {
+	return atOwner(s, func(o *owner, _ context.Context, _ struct{}) (*permit.Desk, error) { return o.desk, nil })(context.Background(), shard, struct{}{})
 }
 
 // atOwner makes a cluster handler of one of owner's methods.

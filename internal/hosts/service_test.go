@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/hosts/client"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -62,13 +63,6 @@ func TestASourceWithoutListHostsIsAHostAndBadRowsSpoilNothing(t *testing.T) {
 	assert.Equal(t, "3jzfcijpj2z2a", c.held["did:plc:a"].Rev.String())
 	assert.Equal(t, Listed{DID: "did:plc:b", Status: "takendown"}, c.held["did:plc:b"])
 	assert.Equal(t, Listed{DID: "did:plc:c", Active: true}, c.held["did:plc:c"])
-}
-
-func TestAReplyThatIsNoListIsNotTheEnd(t *testing.T) {
-	for _, reply := range []string{``, `{}`, `[]`, `<html>`, `{"repos":{}}`, `{"repos":7}`, `{"repos":[{"did":"did:plc:a"}`, `{"repos":[],"cursor":7}`} {
-		_, err := parseRepos([]byte(reply))
-		assert.Error(t, err, reply)
-	}
 }
 
 func get(ctx context.Context, s *Service, url string) (string, error) {
@@ -140,37 +134,13 @@ func TestStatusBelievesOnlyAClearAnswer(t *testing.T) {
 			w.WriteHeader(c.code)
 			fmt.Fprint(w, c.reply)
 		})
-		got, err := s.status(t.Context(), &call{}, host, "did:plc:a")
+		got, err := s.Status(t.Context(), &client.Call{}, host, "did:plc:a")
 		assert.Equal(t, c.want, got, c.reply)
 		if c.err == "" {
 			assert.NoError(t, err)
 		} else {
 			assert.ErrorContains(t, err, c.err)
 		}
-	}
-}
-
-func TestName(t *testing.T) {
-	for endpoint, want := range map[string]string{
-		"https://PDS.Example.com.:443/": "https://pds.example.com",
-		"http://example.com:80":         "http://example.com",
-		"https://example.com:0080":      "https://example.com:80",
-		"https://[::FFFF:1.2.3.4]":      "https://1.2.3.4",
-		"https://[2001:DB8:0::1]:443":   "https://[2001:db8::1]",
-		"example.com":                   "",
-		"https://":                      "",
-		"wss://example.com":             "",
-		"https://user@example.com":      "",
-		"https://example.com/xrpc":      "",
-		"https://example.com?a":         "",
-		"https://example.com:70000":     "",
-		"https://a..b":                  "",
-		"https://a<b>c.com":             "",
-		"https://[fe80::1%25eth0]":      "",
-	} {
-		got, err := Name(endpoint)
-		assert.Equal(t, want, got, endpoint)
-		assert.Equal(t, want == "", err != nil, endpoint)
 	}
 }
 

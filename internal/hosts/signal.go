@@ -2,15 +2,12 @@ package hosts
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
-
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/hosts/client"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -19,8 +16,6 @@ import (
 // repos that have one: at the first start, after each gap, and by the clock, for a loss that nothing has revealed.
 
 const (
-	listByCollectionPath = "/xrpc/com.atproto.sync.listReposByCollection"
-
 	// The rest between two readings is the longer of these.
 	signalRest        = 5 * time.Minute
 	signalRestPerPage = time.Second
@@ -57,8 +52,7 @@ func (r *relay) listed() (whole, failing bool) {
 
 // followSignal keeps tracking the repos that the relay lists under the signal collection.
 func (r *relay) followSignal(ctx context.Context) {
-	s, retries := r.o.s, backoff.NewExponentialBackOff()
-	retries.InitialInterval, retries.MaxInterval, retries.RandomizationFactor = firstRelayRetry, maxRelayRetry, 0
+	s, retries := r.o.s, syncx.Doubling(firstRetry, maxRelayRetry)
 	for s.cfg.Signal != "" && ctx.Err() == nil {
 		at := r.get().Signal
 		if other := at.Collection != s.cfg.Signal; other || at.EndedAt != 0 {
@@ -99,8 +93,12 @@ func (r *relay) readSignalled(ctx context.Context, at SignalListing) error {
 		return err
 	}
 	for seen := map[string]bool{"": true, at.Cursor: true}; at.EndedAt == 0; seen[at.Cursor] = true {
-		dids, next, err := s.listByCollection(ctx, r.name, at.Collection, at.Cursor)
-		if e, ok := errors.AsType[*HTTPError](err); ok && e.Code == http.StatusBadRequest {
+		page, err := s.ListByCollection(ctx, r.name, at.Collection, at.Cursor)
+		dids, next := make([]string, len(page.Repos)), page.Cursor
+		for i, row := range page.Repos {
+			dids[i] = row.DID
+		}
+		if client.HasStatus(err, http.StatusBadRequest) {
 			r.update(func(state *RelayState) { state.Signal = SignalListing{} }) // It may no longer know the cursor.
 		}
 		if err == nil {
@@ -115,17 +113,4 @@ func (r *relay) readSignalled(ctx context.Context, at SignalListing) error {
 		r.update(func(state *RelayState) { state.Signal = at })
 	}
 	return nil
-}
-
-func (s *Service) listByCollection(ctx context.Context, relay, collection, cursor string) (dids []string, next string, err error) {
-	address := pageURL(relay, listByCollectionPath, cursor) + "&collection=" + url.QueryEscape(collection)
-	data, err := s.queryBytes(ctx, &call{url: address, class: Hot, patient: true})
-	if err != nil {
-		return nil, "", err
-	}
-	page, err := parseRepos(data)
-	for _, row := range page.Repos {
-		dids = append(dids, row.DID)
-	}
-	return dids, page.Cursor, err
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/hosts/client"
 )
 
 func TestALargeHostDoesNotWaitBehindHostsThatHang(t *testing.T) {
@@ -30,7 +32,7 @@ func TestALargeHostDoesNotWaitBehindHostsThatHang(t *testing.T) {
 		wg.Go(func() { _, _ = s.Get(ctx, host, Backfill) }) //nolint:bodyclose // There is no reply.
 	}
 	c.eventually("the pool is full", func() bool { return hung.Load() >= 2 })
-	before, err := s.queryJSON(ctx, &call{url: large, class: Backfill})
+	before, err := s.QueryJSON(ctx, &client.Call{URL: large, Class: Backfill})
 	require.NoError(t, err)
 	require.Less(t, before.Int(), int64(6))
 }

@@ -43,24 +43,30 @@ func (s *Service) noteWhole(host string, whole bool) {
 	}
 }
 
+// standInFor returns what to ask a host in place of getRepoStatus, if anything. Now and then a caller is sent to ask in full.
+func (s *Service) standInFor(host string) (standIn, bool) {
+	known, _ := s.standIns.Peek(host)
+	lacks := known.running >= lacksAfter && time.Since(known.at) <= lacksFor
+	if lacks && !known.renewing && time.Since(known.at) > lacksFor/2 {
+		known.renewing, lacks = true, false
+		s.standIns.Add(host, known)
+	}
+	return known, lacks
+}
+
 // StillActive is a short cut for Status, and for Exports after it, about an account that nobody has called anything but active.
 // If there is no answer, those must be asked.
 func (t *Turn) StillActive(ctx context.Context, did string, since atp.Rev) (status RepoStatus, byExport, answered bool) {
 	t.routine = true
-	known, _ := t.s.standIns.Peek(t.job.Host)
-	if known.running < lacksAfter || time.Since(known.at) > lacksFor {
-		return RepoStatus{}, false, false
-	}
-	if !known.renewing && time.Since(known.at) > lacksFor/2 {
-		known.renewing = true
-		t.s.standIns.Add(t.job.Host, known)
+	known, lacks := t.s.standInFor(t.job.Host)
+	if !lacks {
 		return RepoStatus{}, false, false
 	}
 	var err error
 	if known.export {
 		status, err = t.Exports(ctx, did, since)
 	} else {
-		status, err = t.s.latestCommit(ctx, t.begin(), t.job.Host, did)
+		status, err = t.s.LatestCommit(ctx, t.begin(), t.job.Host, did)
 		t.end(err, 0)
 	}
 	if err != nil || status.Redirected || status.Missing || status.Status == "deleted" {

@@ -7,8 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/hosts/budget"
-	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/hosts/client"
+	"github.com/larkfeed/atmirror/internal/hosts/limiter/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/limiter/permit"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 )
 
@@ -66,7 +67,7 @@ func (q Query) first(hosts []HostStatus) []HostStatus {
 func (o *owner) report(_ context.Context, q Query) (sum Summary, err error) {
 	standings, listings := o.desk.Standings(), map[string]*sweep.Status{}
 	for name, standing := range standings {
-		if standing.Fetches > 0 && !isServer(name) {
+		if standing.Fetches > 0 && !client.IsServer(name) {
 			listings[name] = nil
 		}
 	}

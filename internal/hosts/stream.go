@@ -2,17 +2,13 @@ package hosts
 
 import (
 	"context"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/gorilla/websocket"
-
-	"github.com/larkfeed/atmirror/internal/hosts/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/client"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
-	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -65,36 +61,7 @@ func (s *Service) JustBanned(ctx context.Context, host string) bool {
 	defer cancel()
 	_, hostname, _ := strings.Cut(host, "://")
 	return !s.cfg.IgnoreBans && slices.Contains(syncx.Together(s.relays, func(relay string) bool {
-		reply, err := s.queryJSON(ctx, &call{url: relay + hostStatusPath + "?hostname=" + url.QueryEscape(hostname), class: Repair})
+		reply, err := s.QueryJSON(ctx, &client.Call{URL: relay + hostStatusPath + "?hostname=" + url.QueryEscape(hostname), Class: Repair})
 		return err == nil && reply.Get("status").Str == "banned"
 	}), true)
-}
-
-// OpenStream dials a host's stream, guarded and budgeted like any request. It follows no redirect.
-func (s *Service) OpenStream(ctx context.Context, ws machine.WebSocket, target string) (*websocket.Conn, *http.Response, error) {
-	u, err := url.Parse(strings.Replace(target, "ws", "http", 1))
-	if err != nil {
-		return nil, nil, err
-	}
-	host, err := origin(u)
-	if err != nil {
-		return nil, nil, err
-	}
-	c := &call{class: Repair}
-	defer c.giveBack()
-	if err := s.admit(ctx, c, host, budget.General); err != nil {
-		return nil, nil, err
-	}
-	u.RawQuery = ""
-	c.permit.Subject = subjectOf(u)
-	ws.Net, ws.UserAgent = s.client.Network(u.Scheme == "https"), s.UserAgent()
-	sent := time.Now()
-	conn, resp, err := ws.Open(c.slot.Begin(ctx, timeouts{}.patience(budget.Terms{})), target)
-	// A proxy that cannot pass a WebSocket on says nothing of how other requests will fare.
-	if resp == nil || resp.StatusCode >= http.StatusInternalServerError {
-		c.report(budget.Abandoned, budget.Headers{}, time.Since(sent))(budget.Finish{})
-	} else {
-		c.report(outcomeOf(resp.StatusCode), headersOf(resp, time.Now()), time.Since(sent))(budget.Finish{})
-	}
-	return conn, resp, err
 }

@@ -4,13 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
-
-// suspectRetry is the pause after an owner has failed to note a suspicion.
-const suspectRetry = time.Second
 
 // suspicions are this node's orders to sweep every host, on their way to the owners.
 // Each owner is told by itself, so that a shard with no leader delays only the hosts that it owns.
@@ -66,7 +62,7 @@ func (s *Service) tellOwner(ctx context.Context, shard int, due syncx.Signal) {
 	for due.Wait(ctx) {
 		count := given()
 		if err := s.orderSweep(ctx, shard, given); err != nil {
-			if syncx.Sleep(ctx, suspectRetry) {
+			if syncx.Sleep(ctx, firstRetry) {
 				s.log.Warn("cannot order a sweep; trying again", "shard", shard, "err", err)
 				due.Raise()
 			}

@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/hosts/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/client"
 	"github.com/larkfeed/atmirror/internal/hosts/dispatch"
-	"github.com/larkfeed/atmirror/internal/hosts/permit"
+	"github.com/larkfeed/atmirror/internal/hosts/limiter/budget"
+	"github.com/larkfeed/atmirror/internal/hosts/limiter/permit"
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
 )
 
@@ -26,19 +27,16 @@ type shardJobs struct {
 // Run starts the work only once a permit is in hand, so that no repo is taken
 // to be mid-fetch while its host is paused.
 func (src shardJobs) Run(ctx context.Context, j *dispatch.Job) {
-	s, c, route := src.s, &call{class: j.Class}, budget.Repo
+	s, c, route := src.s, &client.Call{Class: j.Class}, budget.Repo
 	if j.Class == priority.Question {
 		route = budget.General
 	}
-	err := s.renewPermit(ctx, c, j.Host, route)
+	p, err := s.Reserve(ctx, c, j.Host, route)
 	if down, ok := errors.AsType[*permit.DownError](err); ok && down.Partly && j.Class == Repair {
 		// The repo may need only its status, which must not wait for exports to work.
-		if route = budget.General; s.renewPermit(ctx, c, j.Host, route) == nil {
-			err = nil
+		if general, failure := s.Reserve(ctx, c, j.Host, budget.General); failure == nil {
+			p, err = general, nil
 		}
-	}
-	if err == nil && c.permit.Health != budget.Answering {
-		err = s.admit(ctx, c, j.Host, route) // The wait for a slot may be long too.
 	}
 	if err != nil {
 		if down, ok := errors.AsType[*permit.DownError](err); ok {
@@ -46,7 +44,7 @@ func (src shardJobs) Run(ctx context.Context, j *dispatch.Job) {
 		}
 		return
 	}
-	t, p := &Turn{s: s, job: j}, c.permit
+	t := &Turn{s: s, job: j}
 	t.first.Store(c)
 	defer t.giveBack()
 	// Work may wait for the directory first. A permit that lapsed unreported
@@ -62,7 +60,7 @@ func (src shardJobs) Run(ctx context.Context, j *dispatch.Job) {
 
 func (t *Turn) giveBack() {
 	if c := t.first.Swap(nil); c != nil {
-		c.giveBack()
+		c.GiveBack()
 	}
 }
 
@@ -72,7 +70,7 @@ func (t *Turn) giveBack() {
 type Turn struct {
 	s     *Service
 	job   *dispatch.Job
-	first atomic.Pointer[call] // holds what Run has obtained for the first request
+	first atomic.Pointer[client.Call] // holds what Run has obtained for the first request
 	// routine says that the account is taken for active. Of one that is gone, a host may say what it says of a method that it lacks.
 	routine bool
 	// lacksBoth says that neither status method has answered about such an account.
@@ -88,29 +86,23 @@ func (t *Turn) Yield(wait func() error) error { return t.job.Yield(wait) }
 // Stored says that what the turn fetched is in the log, so that another may begin.
 func (t *Turn) Stored() { t.job.Stored() }
 
-func (t *Turn) begin() *call {
+func (t *Turn) begin() *client.Call {
 	t.job.Fetching()
 	if c := t.first.Swap(nil); c != nil {
 		return c
 	}
-	return &call{class: t.job.Class}
+	return &client.Call{Class: t.job.Class}
 }
 
 // end tells the dispatcher whether the host gave a whole answer, of any kind.
 func (t *Turn) end(err error, bytes int64) {
-	_, verdict := errors.AsType[*RepoError](err)
-	_, stranger := errors.AsType[*strangerError](err)
-	t.job.Returned(err == nil || verdict || stranger || errors.Is(err, ErrNoAnswer), bytes)
+	t.job.Returned(err == nil || client.IsVerdict(err) || errors.Is(err, ErrNoAnswer), bytes)
 }
 
 // GetRepo downloads an export or, with since, only what is newer. Reading fails
 // if the host stalls or trickles.
 func (t *Turn) GetRepo(ctx context.Context, did string, since atp.Rev) (io.ReadCloser, error) {
-	return t.getRepo(ctx, t.begin(), did, since)
-}
-
-func (t *Turn) getRepo(ctx context.Context, c *call, did string, since atp.Rev) (io.ReadCloser, error) {
-	body, err := t.s.getRepo(ctx, c, t.job.Host, did, since)
+	body, err := t.s.GetRepo(ctx, t.begin(), t.job.Host, did, since)
 	if err != nil {
 		t.end(err, 0)
 		return nil, err

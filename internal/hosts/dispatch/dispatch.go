@@ -54,8 +54,6 @@ const (
 
 	// A queue has at most maxWindow jobs at its host, and asks for at most maxAsking permits at once.
 	maxWindow, maxAsking = 1024, 64
-
-	retryRead = time.Second
 )
 
 // Source is a shard's wanted rows, and the work on them.
@@ -284,7 +282,7 @@ func (d *Dispatcher) read(p *pool, q *queue, l *lane, from rowCursor, n int) {
 	dids, err := from.shard.source.Wanted(q.host, l.rows, from.after, n)
 	if err != nil && from.shard.ctx.Err() == nil {
 		d.log.Warn("cannot read wanted repos", "host", q.host, "err", err)
-		time.Sleep(retryRead)
+		time.Sleep(promptWork)
 	}
 
 	d.mu.Lock()

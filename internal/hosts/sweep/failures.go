@@ -15,10 +15,9 @@ const (
 	// A host that has been failing for deadAfter waits for this part of that time.
 	deadShare = 4
 	deadAfter = deadShare * maxRetry
-	// It is still asked in time to repair it within ten minutes, unless it is a stranger.
-	maxDeadWait     = 4 * time.Minute
+	// That is at most deadAfter, in time to repair it within ten minutes, unless it is a stranger.
 	maxStrangerWait = 24 * time.Hour
-	// Until it reaches maxDeadWait, a stranger's wait is this many times as long as it has been failing.
+	// Until it reaches deadAfter, a stranger's wait is this many times as long as it has been failing.
 	strangerGrowth = 3
 
 	// Failures that are over sooner than this change nothing.
@@ -125,9 +124,9 @@ func (h *Host) deadWaitLocked(now time.Time) time.Duration {
 	h.saveIfLocked(lasted >= deadAfter && !s.Dead)
 	switch s.Dead = lasted >= deadAfter; {
 	case h.isStrangerLocked():
-		return max(min(strangerGrowth*lasted, maxDeadWait), min(lasted/deadShare, maxStrangerWait))
+		return max(min(strangerGrowth*lasted, deadAfter), min(lasted/deadShare, maxStrangerWait))
 	case s.Dead:
-		return min(lasted/deadShare, maxDeadWait)
+		return min(lasted/deadShare, deadAfter)
 	}
 	return 0
 }

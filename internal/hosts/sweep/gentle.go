@@ -26,8 +26,6 @@ const (
 	steadyLeeway = 30 * time.Second
 	// A listing that is due waits no longer than this for the node's other listings.
 	steadyGap = 5 * time.Minute
-
-	admitEvery = 200 * time.Millisecond
 )
 
 // admit waits until the listing's speed allows another page. shared says that
@@ -58,7 +56,7 @@ func (h *Host) admit(ctx context.Context, rangeIndex int) (class priority.Class,
 			return priority.Hot, false, nil // Nothing can be fetched until it is listed.
 		case admitted:
 			return priority.Backfill, shared, nil
-		case !syncx.Sleep(ctx, admitEvery):
+		case !syncx.Sleep(ctx, tick):
 			return 0, false, context.Cause(ctx)
 		}
 	}
@@ -78,7 +76,7 @@ func (h *Host) admitGentlyLocked(now time.Time) (admitted, shared bool) {
 		return false, false
 	}
 	// A late listing makes up the time lost between two looks.
-	if h.lastGentle = next; !late || now.Sub(next) > admitEvery {
+	if h.lastGentle = next; !late || now.Sub(next) > tick {
 		h.lastGentle = now
 	}
 	return true, shared

@@ -81,7 +81,7 @@ func (h *Host) roundEnded(err error) {
 		}
 		h.saved.Asked = Place{}
 	case h.saved.Dead:
-		h.questions.fail(time.Now(), maxDeadWait)
+		h.questions.fail(time.Now(), deadAfter)
 	case !errors.Is(err, errNoQuestions):
 		h.questions.fail(time.Now(), maxRetry)
 	}

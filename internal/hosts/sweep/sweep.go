@@ -23,6 +23,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/hosts/client"
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
 )
 
@@ -36,24 +37,11 @@ var (
 	ErrDown = errors.New("host was not asked")
 )
 
-// Listed is one row of a host's listing. Its DID is well formed; the rest are
-// unsigned hints.
-type Listed struct {
-	DID    string
-	Rev    atp.Rev      // zero if absent or malformed
-	Head   atp.ShortCID // likewise
-	Active bool
-	Status string
-	// Redirected is set if the host left its listing to another server.
-	Redirected bool
-}
-
-// Page is one reply to listRepos.
-type Page struct {
-	Repos  []Listed
-	Cursor string        // empty at the end
-	Took   time.Duration // not counting the wait for a permit
-}
+// Listed and Page are what a host lists.
+type (
+	Listed = client.Listed
+	Page   = client.Page
+)
 
 // Lister reads one page of a host's listing.
 type Lister func(ctx context.Context, host, cursor string, class priority.Class) (Page, error)
