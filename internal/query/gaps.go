@@ -116,7 +116,7 @@ func (q *Service) readShardGaps(ctx context.Context) (gaps Gaps, kept Kept) {
 			gaps |= gapLoss
 		}
 	}
-	shards, err := q.calls.progress.CallAll(ctx, nil)
+	shards, err := q.briefs(ctx)
 	if err != nil {
 		return gapUnknown, kept
 	}

@@ -72,6 +72,7 @@ type calls struct {
 	repo       *rpc.Method[string, RepoInfo]
 	identities *rpc.Method[[]string, []Identity]
 	progress   *rpc.Method[[]string, shardProgress]
+	brief      *rpc.Method[none, shardProgress]
 	orders     *rpc.Method[ordersRequest, []orders.Order]
 	exclusions *rpc.Method[exclusionsRequest, []store.Excluded]
 }
@@ -94,6 +95,7 @@ func New(cfg Config) *Service {
 		repo:         OnReplica(q.views, "repo.info", readRepo),
 		identities:   rpc.Register(q.cluster.Calls(), "repo.identities", rpc.AnyReplica, q.readIdentities),
 		progress:     OnReplica(q.views, "progress", readProgress),
+		brief:        rpc.RegisterJoint(q.cluster.Calls(), "progress.brief", q.readBriefs),
 		orders:       OnReplica(q.views, "orders.rows", readOrders),
 		exclusions:   OnReplica(q.views, "exclusions", readExclusions),
 	}

@@ -62,14 +62,16 @@ type outline struct {
 	list atomic.Pointer[layerList]
 	apps atomic.Pointer[[]store.App]
 	open atomic.Pointer[bundles]
+	// brief is [Recall]'s.
+	brief atomic.Value
 }
 
 // after returns what is left of the outline after a write.
 func (o *outline) after(t *effect) *outline {
-	if !t.outline && !t.open {
-		return o
-	}
 	left := new(outline)
+	if !t.outline && !t.open {
+		left.open.Store(o.open.Load())
+	}
 	if !t.outline {
 		left.list.Store(o.list.Load())
 		left.apps.Store(o.apps.Load())
@@ -211,6 +213,21 @@ func SharedApps(v store.View) ([]store.App, error) {
 		o.apps.Store(&apps)
 	}
 	return apps, err
+}
+
+// Recall is read, unless another reader of a Moment has done that since the shard was last written. It has room for one kind of read.
+func Recall[T any](v store.View, read func(store.View) (T, error)) (T, error) {
+	o := outlineOf(v)
+	if o == nil {
+		return read(v)
+	} else if known, ok := o.brief.Load().(T); ok {
+		return known, nil
+	}
+	found, err := read(v)
+	if err == nil {
+		o.brief.Store(found)
+	}
+	return found, err
 }
 
 // recallList is readList, unless another reader has done that since the list last changed.
