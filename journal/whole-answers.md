@@ -43,13 +43,13 @@ Marks were taken when a request came, from whatever was at hand. These answers w
 
 A flag in each shard's answer would be exact, but needs each shard's header at every read, since every entry rewrites it. A census costs the same once for all the requests that wait, and only one now runs at a time.
 
-**What the new census costs** (measured: one count over HTTP, one node, 64 shards, 4 cores, a whole mirror; two runs each). A mirror with gaps, as one with dead hosts is, pays nothing.
+**What the new census costs** (measured: one count over HTTP, one node, 64 shards, 4 cores, a whole mirror; two to four runs each, on a machine that was busy, most of all for the last row, beside which the first took 0.25 to 0.36 ms and 101 to 111 µs). A mirror with gaps, as one with dead hosts is, pays nothing.
 
 | | One client | 32 clients, a request every |
 |---|---|---|
 | A reused census, which was wrong | 0.28 to 0.34 ms | 83 to 92 µs |
 | A new one, with a call and a barrier for each shard | 1.7 to 2.2 ms | 149 to 181 µs |
-| One joint call, which recalls the headers of shards that have not been written | SERIAL | PAR |
+| One joint call, which recalls the headers of shards that have not been written | 0.39 to 0.70 ms | 115 to 300 µs |
 
 The second row was the proposed fix, untimed, and it holds until the raise to version 7. On a cluster, a follower also pays a second round trip for the barrier; that was not measured.
-To have `track` wait out the reuse would cost reads nothing, but every order that opens a gap would have to remember to wait.
+Letting requests gather for 2 ms between censuses gained nothing that showed (178 to 189 µs), and was taken out. To have `track` wait out the reuse would cost reads nothing, but every order that opens a gap would have to remember to wait.
