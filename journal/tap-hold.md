@@ -27,6 +27,7 @@ It runs from when that copy has been written to its client, since a slow client'
 - A status, or a piece of a repair, that must wait holds up its repo. Records must not pass an account's return, and splitting a piece was not worth the code.
 - The saved position stays before a held event. That is all that the next hub needs, and nothing new is stored or sent. Backups, recoveries and upgrades see only an older ack.
 - A hub that only reads again, as after an erasure, takes the holds over with their times. Beginning them anew would let a row of erasures starve a delete.
+  At first such a hub sent all of a repo again from its first waiting event, acked or not. That renewed their holds, and `FAULTS=nodes,erase,returns late-fuzz` still had 45 deleted posts after 50 s. Now it sends only the events that were passed.
 - Any failed request counts. A proxy answers 502, 503 or 504 while the app works on, so a status proves nothing. That made the calls which asked other nodes for their open requests needless.
 
 ## How long
@@ -47,3 +48,4 @@ It runs from when that copy has been written to its client, since a slow client'
 ## Results
 
 `TestASlowTapClientEndsExactThoughNodesFail` has one and three nodes, the channel and a webhook. All four failed before, and pass now.
+On the real programs `FAULTS=nodes late-fuzz` was right in 5 of 5 runs, against 1 of 3 for 886c3343. The speed of a backfill was not measured again. Without a hold, it costs two checks of an empty map for each run.

@@ -28,14 +28,21 @@ func (p point) earlier(other point) point {
 type reading struct {
 	before   point
 	repos    map[string]point
-	deferred *deferredRepos // of which nothing counts as acked
+	passed   map[uint64]bool // the exceptions, by [run.name]
+	deferred *deferredRepos  // of which nothing counts as acked
 }
 
-func (r *reading) limit(did string) point {
-	if r.deferred.has(did) {
+// name is the same in each reading, for a run of one event.
+func (r *run) name() uint64 { return holdKey(r.did, eventPath(r.events[0])) + r.at }
+
+func (r *reading) limit(of *run) point {
+	if len(r.passed) > 0 && len(of.events) == 1 && r.passed[of.name()] {
+		of.passed = true
+		return point{}
+	} else if r.deferred.has(of.did) {
 		return point{}
 	}
-	return cmp.Or(r.repos[did], r.before)
+	return cmp.Or(r.repos[of.did], r.before)
 }
 
 // handled is what a shard's next queue need not send. The first reading has gone furthest, and the later ones ended before they got there.
@@ -44,14 +51,16 @@ type handled struct{ readings []reading }
 func (q *queue) handled(shard int) *handled {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	r := reading{before: q.windows[shard].beyond, repos: map[string]point{}, deferred: q.windows[shard].deferred}
+	r := reading{before: q.windows[shard].beyond, repos: map[string]point{}, passed: map[uint64]bool{}, deferred: q.windows[shard].deferred}
 	for did, l := range q.repoQueues {
 		if l.shedFrom.slot != 0 && l.shard == shard {
 			r.repos[did] = l.shedFrom
 		}
 	}
 	for _, run := range q.windows[shard].runs {
-		if run.state != done {
+		if run.state != done && run.passed && run.replaces == (point{}) { // Sending all that followed it again would renew their holds.
+			r.passed[run.name()] = true
+		} else if run.state != done {
 			r.repos[run.did] = r.repos[run.did].earlier(run.point())
 		}
 	}
@@ -71,9 +80,9 @@ func (h *handled) after(former *handled) *handled {
 
 func (r *reading) exceeds(p point) bool { return r.before.slot > p.slot || r.before.at > p.at }
 
-func (h *handled) limit(did string) (limit point) {
+func (h *handled) limit(of *run) (limit point) {
 	for i := range h.readings {
-		p := h.readings[i].limit(did)
+		p := h.readings[i].limit(of)
 		limit = point{max(limit.slot, p.slot), max(limit.at, p.at)}
 	}
 	return limit
@@ -82,7 +91,7 @@ func (h *handled) limit(did string) (limit point) {
 // leaveOut takes those events out of a page. The two forms of an identity event go or stay together.
 func (h *handled) leaveOut(p *page) {
 	p.runs = slices.DeleteFunc(p.runs, func(r *run) bool {
-		limit := h.limit(r.did)
+		limit := h.limit(r)
 		whole := r.at != 0 && r.at < limit.at
 		if r.identity && !whole && r.change+slotVerified >= limit.slot {
 			return false

@@ -131,6 +131,18 @@ func TestNewReadingsMakeNoHoldLonger(t *testing.T) {
 	})
 }
 
+func TestNewReadingsRepeatNothingThatHasPassedAHeldEvent(t *testing.T) {
+	r := newRig(t, 1)
+	r.commit("create a", "delete a", "create b", "delete b")
+	r.move([]uint64{0})
+	require.Equal(t, []string{"create a", "create b"}, r.after(0))
+	for range 6 {
+		r.reread()
+		require.Empty(t, r.after(10*time.Second))
+	}
+	require.Equal(t, []string{"delete a", "delete b"}, r.after(leaseFor))
+}
+
 func TestAnAccountsDeletionComesAgainAfterEveryHoldAndBeforeItsReturn(t *testing.T) {
 	eachSecondCopy(t, func(r *rig) {
 		r.commit("create a")

@@ -46,6 +46,7 @@ type run struct {
 	identity bool
 	status   bool  // It tells the account's status, on which the repo's later events may depend.
 	deletion bool  // of the account
+	passed   bool  // Later events of its repo may have gone ahead.
 	foretold bool  // A copy has gone ahead of its hold.
 	replaces point // is that of an unsent event whose news it brings, if any
 
@@ -258,7 +259,7 @@ func (q *queue) releaseLocked(did string, l *repoQueue) {
 		} else if r.status || len(r.events) > 1 {
 			return
 		} else {
-			l.aside = append(l.aside, pop(&l.waiting))
+			r.passed, l.aside = true, append(l.aside, pop(&l.waiting))
 		}
 	}
 	if idle := l.open+len(l.waiting)+len(l.aside) == 0; idle && l.shed {
