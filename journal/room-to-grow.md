@@ -41,7 +41,7 @@ The tree is rebuilt from paths and 36-byte CIDs, so the two cases that still fre
 | Only drop the JSON after two timeouts | Built first, and it unblocks the repo. But the real client showed what else it does: with no error handler, as in our own example, it throws, so any stranger's float would end the app's process. |
 
 So such an event has both `record` and `record_cbor`. The client is recognized by its handshake, which has Node's `ws` extension and no `User-Agent`, and gets only the bytes; any `User-Agent` overrules that.
-The two timeouts remain for a client that is not recognized, and for webhooks. The costs: a later `@atproto/tap` that reads floats must send a `User-Agent` until we drop the rule, and a handler that fails for two minutes gets only the bytes.
+The two timeouts remain for a client that is not recognized. A webhook shows nothing of its parser, so it always gets only the bytes. The costs: a later `@atproto/tap` that reads floats must send a `User-Agent` until we drop the rule, and a handler that fails for two minutes gets only the bytes.
 
 ## Unknown messages
 
