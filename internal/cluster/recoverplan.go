@@ -167,7 +167,7 @@ func (plan *RecoveryPlan) chooseForks() error {
 		// An old copy names voters that have since given the group away, as its own node has.
 		canVote := func(id NodeID) bool {
 			s, held := all[id]
-			return p.reports[id] != nil && slices.Contains(p.Place[slot], id) && !(s.Blank && (s.Forgotten || len(s.WaitingFor) > 0)) || held && s.Trusted
+			return p.reports[id] != nil && slices.Contains(p.Place[slot], id) && (!s.Blank || !s.Forgotten && len(s.WaitingFor) == 0) || held && s.Trusted
 		}
 		g, holder := p.groups[slot], all.best()
 		switch best := all[holder]; {
