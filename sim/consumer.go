@@ -56,6 +56,9 @@ func (r *relay) subscribe(x *exchange) {
 	// The position is fixed before the handshake ends, so a client gets every frame made after it has connected.
 	outdated, future := r.attach(c, cursor)
 	defer r.detach(c)
+	if f := r.stalling.of("relay-quiet-stall"); f.met(-1) {
+		c.stalled.Store(f)
+	}
 	refusal, notices := "", r.ofHost || r.net.cfg.Relay.Notices
 	if outdated && !r.ofHost {
 		refusal = r.net.cfg.Relay.Refuses

@@ -217,6 +217,11 @@ func (n *Network) relayFault(f *fault) error {
 	case "relay-down":
 		n.outages.hold(n, f)
 		r.interrupt(f)
+	case "relay-quiet-stall":
+		if f.For > 0 {
+			r.stalling.hold(n, f)
+		}
+		r.interrupt(f)
 	case "relay-expire":
 		n.outages.add(f)
 		r.interrupt(nil)

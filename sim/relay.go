@@ -13,13 +13,14 @@ import (
 
 // relay is one numbering of the frames of some hosts, and the lists that a relay keeps.
 type relay struct {
-	net    *Network
-	url    string
-	part   int
-	log    *frameLog
-	spare  bool
-	ofHost bool // it is only a host's own stream
-	gate   gate
+	net      *Network
+	url      string
+	part     int
+	log      *frameLog
+	spare    bool
+	ofHost   bool // it is only a host's own stream
+	gate     gate
+	stalling faultSet // which new consumers meet too
 
 	mu        sync.Mutex
 	offset    int64  // added to a frame's number, gives its seq

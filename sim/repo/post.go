@@ -36,9 +36,9 @@ func (g *generator) post(odd Oddity) {
 	g.b = append(g.b, wire.Map|4)
 	field := func(name string) { g.b[0]++; g.b = wire.AppendText(g.b, name) }
 	switch odd {
-	case Float:
+	case NaN:
 		field("odd")
-		g.raw("\xfb\x3f\xf8\x00\x00\x00\x00\x00\x00")
+		g.raw("\xfb\x7f\xf8\x00\x00\x00\x00\x00\x00")
 	case Floats:
 		field("odd")
 		g.floats()

@@ -17,7 +17,7 @@ type Oddity uint64
 // The oddities.
 const (
 	Plain Oddity = iota
-	Float
+	NaN
 	BadUTF8
 	NUL
 	DeepNesting

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// goodputWindow is the time over which a rate of applied commits is taken.
-	goodputWindow = 5 * time.Second
+	// The best rate is taken over a longer time than the others, or a rush on the feed after a stall would set it.
+	goodputWindow, bestWindow = 5 * time.Second, 10 * time.Second
 	// leastOffer, in commits a second, is where the search for the nodes' best rate begins.
 	leastOffer = 1000
 	steerEvery = 250 * time.Millisecond
@@ -25,10 +25,10 @@ const (
 // flow is the commits that had been sent, and those that the timing consumer had, at each moment.
 type flow []sample
 
-// windows calls visit with the samples of every goodputWindow.
-func (f flow) windows(visit func(window flow, applied, sent float64)) {
+// windows calls visit with the samples of every stretch of a length.
+func (f flow) windows(length time.Duration, visit func(window flow, applied, sent float64)) {
 	for i, from := range f {
-		j := sort.Search(len(f), func(j int) bool { return f[j].at.Sub(from.at) >= goodputWindow })
+		j := sort.Search(len(f), func(j int) bool { return f[j].at.Sub(from.at) >= length })
 		if j == len(f) {
 			return
 		}
@@ -38,7 +38,7 @@ func (f flow) windows(visit func(window flow, applied, sent float64)) {
 }
 
 func (f flow) best() (rate float64) {
-	f.windows(func(_ flow, applied, _ float64) { rate = max(rate, applied) })
+	f.windows(bestWindow, func(_ flow, applied, _ float64) { rate = max(rate, applied) })
 	return rate
 }
 
@@ -96,7 +96,7 @@ func (r *run) catchUp(ctx context.Context, s Step) error {
 func (f flow) goodput(span check.NamedSpan, fig check.Figures, culprits map[string]string) {
 	best := f.best()
 	fig["best_commits_per_s"] = best
-	f.windows(func(window flow, applied, sent float64) {
+	f.windows(goodputWindow, func(window flow, applied, sent float64) {
 		from, to := window[0].at, window[len(window)-1].at
 		if from.Before(span.From) || to.After(span.To) || slices.ContainsFunc(window, func(s sample) bool { return !s.behind(best) }) {
 			return
