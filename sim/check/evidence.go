@@ -3,6 +3,8 @@ package check
 import (
 	"fmt"
 	"io"
+	"iter"
+	"maps"
 	"net/http"
 	"regexp"
 	"slices"
@@ -101,4 +103,29 @@ func (log *RequestLog) About(repos []sim.Repo) map[int][]sim.Request {
 		}
 	}
 	return found
+}
+
+// busiestHosts is how many hosts' requests the evidence counts.
+const busiestHosts = 8
+
+// Rates writes how often each method of the relay and of the busiest hosts was asked for, by ten seconds from began.
+func (log *RequestLog) Rates(w io.Writer, began time.Time) {
+	write := func(server string, requests iter.Seq2[int, sim.Request]) {
+		counts := map[string][]int{}
+		for _, r := range requests {
+			what, window := fmt.Sprint(r.Endpoint, " ", r.Status), max(0, int(r.At.Sub(began).Seconds())/windowSeconds)
+			for len(counts[what]) <= window {
+				counts[what] = append(counts[what], 0)
+			}
+			counts[what][window]++
+		}
+		for _, what := range slices.Sorted(maps.Keys(counts)) {
+			fmt.Fprintf(w, "by 10 s: %s, %s: %v\n", server, what, counts[what])
+		}
+	}
+	write("relay", slices.All(log.net.RelayRequests()))
+	hosts := slices.SortedStableFunc(slices.Values(log.net.Hosts()), func(a, b *sim.Host) int { return b.Log().Len() - a.Log().Len() })
+	for _, host := range hosts[:min(len(hosts), busiestHosts)] {
+		write(fmt.Sprint("host ", host.Index), host.Log().All())
+	}
 }

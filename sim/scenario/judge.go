@@ -240,6 +240,7 @@ func (r *run) saveEvidence(ctx context.Context, report *Report, log *check.Reque
 			answering = answering[1:]
 		}
 	}
+	log.Rates(&out, r.started)
 	log.Refusals(&out)
 	return os.WriteFile(filepath.Join(r.opts.Dir, "evidence.txt"), out.Bytes(), 0o644)
 }
