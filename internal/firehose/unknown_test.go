@@ -30,7 +30,7 @@ func TestAMessageThatIsNotReplayedIsNoLoss(t *testing.T) {
 				// An old frame follows it, only to show that it has been read.
 				r.do(func() { r.addUnknown(20); r.log = append(r.log, r.log[len(r.log)-2]) })
 				await(t, s, "the message", func(st Status) bool { return st.Frames > frames })
-				r.do(func() { r.log = r.log[:len(r.log)-2]; r.disconnect(); r.add(10) })
+				r.do(func() { r.log = r.log[:len(r.log)-2]; r.disconnect(); r.seq += 5; r.add(10) })
 				l.requireExact(r, after)
 			}
 		})
