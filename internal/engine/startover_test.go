@@ -93,23 +93,23 @@ func TestAMemberHealsWhicheverFileIsDamaged(t *testing.T) {
 			victim := nodes[0] // Its --join names only itself.
 			victim.sound()
 			victim.awaitChecksums()
-			id, exports := victim.node.cluster.Node(), victim.net.Stats().Exports
-			require.NoError(t, victim.node.Close())
+			exports, bystander := victim.net.Stats().Exports, filepath.Join(victim.cfg.Dir, "raft", "bystander")
+			require.NoError(t, errors.Join(victim.node.Close(), os.WriteFile(bystander, nil, 0o600)))
 			for _, file := range victim.dataFiles(tt.pattern) {
 				require.NoError(t, tt.spoil(file))
 			}
 			victim.start()
 			victim.eventually(func() error {
-				if victim.node.cluster.Node() == id && victim.node.Stats().Scrub.Rebuilds == 0 {
+				if _, err := os.Stat(bystander); err == nil && victim.node.Stats().Scrub.Rebuilds == 0 {
 					return errors.New("nothing has been rebuilt")
 				}
 				return nil
 			})
 			victim.awaitBalance()
 			victim.sound()
-			id = victim.node.cluster.Node()
+			require.NoError(t, os.WriteFile(bystander, nil, 0o600))
 			victim.start()
-			require.Equal(t, id, victim.node.cluster.Node(), "it starts over only once")
+			require.FileExists(t, bystander, "it starts over only once")
 			require.Equal(t, nodes[1].node.cluster.ID(), victim.node.cluster.ID())
 			require.Equal(t, exports, victim.net.Stats().Exports, "the hosts are not asked")
 		})
