@@ -158,7 +158,6 @@ func TestFiveCopiesLoseADiskWhileTwoAreDown(t *testing.T) {
 			}
 			s.write(0, 10)
 			s.Nodes[2].Wipe()
-			s.Nodes[2].Start()
 			s.requireNoWrite()
 			s.StartAll()
 			if powerCut {

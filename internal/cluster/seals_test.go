@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -69,6 +70,7 @@ func TestAShardThatIsBeingRebuiltOutlivesASecondFault(t *testing.T) {
 		return !slices.ContainsFunc(empty.Replicas().Statuses(), func(r replica.Status) bool { return r.Term == 0 })
 	})
 	s.write(0, 10)
+	s.awaitProblem("4 of 4 shards have fewer than 3 live copies")
 	s.Nodes[1].Kill()
 	s.awaitSealNaming(empty, 1)
 	empty.Kill()
@@ -105,7 +107,7 @@ func TestStatusNamesEachWaitAndItsCures(t *testing.T) {
 		_, err := s.Nodes[0].TrustDisks(s.Context())
 		require.NoError(s.t, err)
 	}
-	var unmounted [3]*memdisk.Disk
+	var unmounted *memdisk.Disk
 	const forLast = "%[2]s has restarted, and does not vote until it hears from %[3]s, or is told to trust its disk: start that node, or run `atmirror cluster trust-disk`"
 	for name, wait := range map[string]struct {
 		cause   func(b, c *clustertest.Node, s *store)
@@ -113,7 +115,6 @@ func TestStatusNamesEachWaitAndItsCures(t *testing.T) {
 		cures   []func(*store)
 	}{
 		"a loss of power in an outage": {func(b, c *clustertest.Node, _ *store) { c.Kill(); b.CutPower(); b.Start() }, forLast, []func(*store){start, trust}},
-		"a lost disk in an outage":     {func(b, c *clustertest.Node, _ *store) { c.Kill(); b.Wipe(); b.Start() }, forLast, []func(*store){start, trust}},
 		"an old disk in an outage": {func(b, c *clustertest.Node, s *store) {
 			old := b.CopyDisk()
 			s.write(0, 10)
@@ -136,27 +137,13 @@ func TestStatusNamesEachWaitAndItsCures(t *testing.T) {
 			func(b, c *clustertest.Node, _ *store) { b.Kill(); c.Kill() }, "have lost most of their voters, and wait for %[3]s",
 			[]func(*store){start, func(s *store) { s.recover(s.Nodes[1].Addr, s.Nodes[2].Addr) }},
 		},
-		"two disks are lost": {
-			func(b, c *clustertest.Node, s *store) { b.Wipe(); c.Wipe(); s.StartAll() }, "may lack confirmed writes",
-			[]func(*store){trust, func(s *store) { s.recover(s.Nodes[1].Addr, s.Nodes[2].Addr) }},
-		},
 		"a lost disk and a loss of power": {
 			func(b, c *clustertest.Node, s *store) { b.CutPower(); c.Wipe(); s.StartAll() }, "may lack confirmed writes", []func(*store){trust},
 		},
-		"two disks are not mounted": {func(b, c *clustertest.Node, s *store) {
-			b.Kill()
-			c.Kill()
-			unmounted[1], unmounted[2] = b.FS, c.FS
-			b.Wipe()
-			c.Wipe()
-			s.StartAll()
-		}, "put the lost disks back", []func(*store){func(s *store) {
-			for _, n := range s.Nodes[1:] {
-				n.Kill()
-				n.FS = unmounted[n.Index]
-			}
-			s.StartAll()
-		}}},
+		"a missing disk and a loss of power": {
+			func(b, c *clustertest.Node, s *store) { b.CutPower(); unmounted = c.FS; c.Wipe(); s.StartAll() }, "put the lost disks back",
+			[]func(*store){func(s *store) { s.Nodes[2].Kill(); s.Nodes[2].FS = unmounted; s.StartAll() }},
+		},
 	} {
 		for i, cure := range wait.cures {
 			t.Run(fmt.Sprint(name, " ", i), func(t *testing.T) {
@@ -171,6 +158,35 @@ func TestStatusNamesEachWaitAndItsCures(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAShardWhoseOnlyDiskIsReplacedIsRecoveredOnTheNewOne(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 3, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Replicas = 1 }})
+	ctx, blank := s.Context(), s.Nodes[2]
+	blank.Wipe()
+	blank.Start()
+	s.awaitProblem("1 replica groups wait because " + blank.Addr + " may lack confirmed writes")
+	plan, err := s.Nodes[0].PlanRecovery(ctx, []string{blank.Addr})
+	require.NoError(t, err)
+	require.Len(t, plan.Forks, 1)
+	plan.Forks[0].Node = blank.Node()
+	require.NoError(t, s.Nodes[0].BeginRecovery(ctx, plan))
+	shard, nothing := plan.Forks[0].Shard, new(bytes.Buffer)
+	require.NoError(t, replica.NoReplica(uint16(shard)).Dump(nothing, func(func([]byte) error) error { return nil }))
+	require.NoError(t, blank.ForkHere(ctx, shard, nothing))
+	require.Equal(t, blank, s.Leader(shard))
+}
+
+func TestEmptyNodesStayOutOfAClusterThatCannotGoOnWithThem(t *testing.T) {
+	s := sealedStore(t, 3)
+	s.Nodes[2].Kill()
+	s.Nodes[1].Wipe()
+	requireWaits(t, s.Nodes[1], "too few nodes with data are up")
+	s.awaitProblem("have lost most of their voters, and wait for " + s.Nodes[2].Addr)
+	s.StartAll()
+	s.AwaitBalance()
+	s.requireAll(0, 1, 2)
 }
 
 // trust-1.

@@ -5,7 +5,9 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/larkfeed/atmirror/internal/replica"
@@ -22,12 +24,33 @@ func (l *layout) seatAt(addr string) NodeID {
 	return l.Nodes[i].ID
 }
 
-// checkSeat returns nil if a newcomer answers where this node would call a member, which proves that member gone from there.
+// checkSeat returns nil if a newcomer may take a seat. It must answer where this node would call that member, which so is gone from there.
 func (c *Cluster) checkSeat(ctx context.Context, seat NodeID, newcomer member) error {
 	if addr, _, _ := (directory{c}).Reach(seat); addr != newcomer.Addr {
 		return fmt.Errorf("the member that was at %s is moving to another address", newcomer.Addr)
 	}
+	if !c.survey(ctx, c.view.Load().layout, noBriefing).goesOnWithSeat(seat) {
+		return errors.New("too few nodes with data are up: see `cluster status`")
+	}
 	return c.callBack(ctx, newcomer)
+}
+
+// goesOnWithSeat reports whether any group could work with an empty node in a seat. Until then the node stays free, as it may be meant for another cluster.
+func (p *picture) goesOnWithSeat(seat NodeID) bool {
+	for slot, place := range p.Place {
+		if most(place, func(id NodeID) bool { return p.hasCopy(id, slot) }) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(p.reports)), func(r *report) bool {
+		return slices.ContainsFunc(r.Pairs, func(g pair) bool { return g.Other == seat })
+	})
+}
+
+// hasCopy reports whether one of a group's nodes is up, and is not a blank one that still lacks the group.
+func (p *picture) hasCopy(id NodeID, slot int) bool {
+	r := p.reports[id]
+	return r != nil && (!r.Blank || !slices.Contains(r.Untrusted, slot))
 }
 
 // callBack checks that a node which wants to join answers at its address.

@@ -115,7 +115,7 @@ func (p *picture) status() Status {
 				if !slices.Contains(g.CaughtUp, id) || p.reports[id] == nil {
 					shard.Behind = append(shard.Behind, p.names(id)...)
 				}
-				if slices.Contains(g.Voters, id) && slices.Contains(g.Live, id) && p.reports[id] != nil {
+				if slices.Contains(g.Voters, id) && slices.Contains(g.Live, id) && p.hasCopy(id, slot) {
 					good++
 				}
 			}

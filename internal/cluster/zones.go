@@ -146,7 +146,7 @@ func (p *picture) zoneStatus(name string, zones zoning) ZoneStatus {
 		if g == nil {
 			continue
 		}
-		left := len(slices.DeleteFunc(slices.Clone(g.Voters), func(id NodeID) bool { return zones[id] == name || p.reports[id] == nil }))
+		left := len(slices.DeleteFunc(slices.Clone(g.Voters), func(id NodeID) bool { return zones[id] == name || !p.hasCopy(id, slot) }))
 		switch {
 		case left > len(g.Voters)/2:
 		case slot == p.metaSlot():

@@ -81,6 +81,9 @@ func (g *group) blank() bool { return g.host.blank.Load() && !g.sure() }
 // mostlyBlank reports whether some write may have been acknowledged only by disks that are lost, or may be old.
 func (g *group) mostlyBlank() bool {
 	self, m := g.host.id, g.latestMembers()
+	if m.Since == g.members.Since && g.host.soleVoter(m.allVoters()) {
+		return false // A recovery has put the group here.
+	}
 	blank := func(node uint64) bool { return node == self && g.blank() || g.doubt.standings[node].blank }
 	unsure := func(node uint64) bool {
 		s, answered := g.doubt.standings[node]

@@ -284,6 +284,9 @@ var faults = []struct {
 		for _, stale := range rest[1 : 1+tr.replicas/2] {
 			tr.isolate(stale)
 		}
+		if tr.rng.IntN(2) == 0 { // The copy is of the run whose seal is in the machine.
+			tr.copies[rest[0]] = rest[0].disk(killed)
+		}
 		tr.dwell()
 		// Those who know what was just committed go out of reach as the stale ones come back.
 		crash(killed, rest[0])

@@ -29,6 +29,11 @@ var plantedBugs = map[string][]plant.Edit{
 		{File: "doubt.go", From: " && s.Run.Boot == g.host.Incarnation(node).Boot", To: " && s.Run.Boot != 0"},
 		{File: "incarnation.go", From: "r.saved != nil && r.saved.of[asker] == h.Incarnation(asker)", To: "asker != 0"},
 	},
+	"no count of syncs in a seal": {{File: "seal.go", From: "raftlog.Syncs(h.cfg.FS, h.cfg.Dir) < syncs", To: "raftlog.Syncs(h.cfg.FS, h.cfg.Dir) == 0"}},
+	"no vouching": {
+		{File: "vouch.go", From: "if !s.claims() || v.Forks {", To: "if !s.claims() {"},
+		{File: "vouch.go", From: "if !stayed || !mostOf(", To: "if false && !stayed && !mostOf("},
+	},
 	"no heartbeat check":     {{File: "receive.go", From: "g.checkHeartbeat(m)", To: ""}},
 	"no wait for the flush":  {{File: "health.go", From: "OnlyReadGuaranteedDurable: true", To: ""}},
 	"no quorum in Confirm":   {{File: "probe.go", From: "if node == h.id {", To: "if node != 0 {"}},

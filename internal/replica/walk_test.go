@@ -250,23 +250,24 @@ func TestEveryWalkKeepsItsWritesAndCanGoOn(t *testing.T) {
 	}
 }
 
-func brokenWalks(rules walkRules, enough int) (broken int) {
-	for seed := uint64(0); seed < uint64(3000) && broken < enough; seed++ {
+func anyWalkBreaks(t *testing.T, rules walkRules) bool {
+	for seed := range uint64(3000) {
 		w := newWalk(rules)
 		if w.wander(seed, rules.believesBlanks); w.broken != "" {
-			broken++
+			t.Logf("walk %d finds %+v", seed, rules)
+			return true
 		}
 	}
-	return broken
+	return false
 }
 
 func TestTheWalksFindPlantedMistakes(t *testing.T) {
 	t.Parallel()
 	for _, rules := range []walkRules{
 		{copies: 3, takesOldAnswers: true}, {copies: 3, takesOldSnapshots: true}, {copies: 5, shrinksToMajority: true}, {copies: 5, excusesSilent: true},
-		{copies: 3, needsNoVouch: true}, {copies: 3, anyVouches: true}, {copies: 3, outranksWhenSealed: true}, {copies: 3, believesBlanks: true},
+		{copies: 3, needsNoVouch: true}, {copies: 3, anyVouches: true}, {copies: 3, believesBlanks: true},
 	} {
-		assert.Positive(t, brokenWalks(rules, 1), "%+v", rules)
+		assert.True(t, anyWalkBreaks(t, rules), "%+v", rules)
 	}
 }
 
@@ -289,5 +290,25 @@ func TestACopyAndAnOldDiskLoseAWriteOnlyIfTheSealGoesBackWithTheDisk(t *testing.
 		}
 		w.writeWithout(c, spare)
 		require.Equal(t, withSeal, w.broken != "")
+	}
+}
+
+// A copy of B takes over and confirms a write with C. The original then restarts, and a node that knows nothing of that vouches for it.
+func TestASealedStartMustNotOutrankACopy(t *testing.T) {
+	t.Parallel()
+	const a, b, c, spare = 1, 2, 3, 4
+	for _, outranks := range []bool{false, true} {
+		w := newWalk(walkRules{copies: 3, outranksWhenSealed: outranks})
+		require.NotNil(t, w.writeWithout())
+		w.settleWithout(a, c)
+		original := w.nodes[b]
+		w.start(b, original.walkDisk, nil, true)
+		w.settleWithout(spare)
+		require.NotNil(t, w.writeWithout(a, spare))
+		w.nodes[b] = original
+		w.crash(b)
+		w.settleWithout(a, c)
+		w.writeWithout(c)
+		require.Equal(t, outranks, w.broken != "")
 	}
 }

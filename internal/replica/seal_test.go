@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// sealedTrio has one group, whose last voter is cut off. The first leads, and is the only one that the second's seal names.
+func sealedTrio(t *testing.T) (net *network, a, b, c *machine) {
+	net = newNetwork(t)
+	net.seals = true
+	machines := net.add(3)
+	a, b, c = machines[0], machines[1], machines[2]
+	found(t, 1, machines...)
+	net.set(0, "a", []byte("old"), a)
+	c.shows(0, "a", "old")
+	net.isolate(c)
+	b.awaitSealNaming(a)
+	return net, a, b, c
+}
+
+func (m *machine) awaitSealNaming(peer *machine) {
+	m.net.eventually("the seal names one peer", func() bool {
+		named := m.up().SealNames()
+		return len(named) == 1 && named[0] == peer.up().ID()
+	})
+}
+
+func TestOnlyTheDiskThatARunLeftMatchesItsSeal(t *testing.T) {
+	for name, disk := range map[string]func(net *network, a, b *machine) vfs.FS{
+		"from earlier in the run": func(net *network, a, b *machine) vfs.FS {
+			defer net.set(0, "a", []byte("new"), a)
+			return b.disk(killed)
+		},
+		"from before a peer's new rank": func(_ *network, a, b *machine) vfs.FS {
+			old := b.disk(killed)
+			b.up().Pin(99, Incarnation{Rank: 1})
+			b.up().wait(silentTicks)
+			return old
+		},
+		"from an earlier run": func(_ *network, a, b *machine) vfs.FS {
+			crash(killed, b)
+			old := b.disk(killed)
+			b.start()
+			b.shows(0, "a", "old")
+			return old
+		},
+		"that was opened on another machine": func(net *network, _, b *machine) vfs.FS {
+			other := net.addOn(b.disk(killed), b.dir)
+			n, err := other.open()
+			require.NoError(net.t, err)
+			n.close()
+			return other.fs
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				net, a, b, c := sealedTrio(t)
+				crash(killed, b)
+				b.start()
+				b.shows(0, "a", "old")
+				b.awaitSealNaming(a)
+
+				other := disk(net, a, b)
+				crash(killed, b)
+				b.fs = other
+				b.start()
+				neverAnswers(t, b)
+				require.Equal(t, []uint64{c.up().ID()}, b.status(0).WaitingFor)
+			})
+		})
+	}
+}
+
+func TestASealThatGoesBackWithItsMachineWorksOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net, a, b, c := sealedTrio(t)
+		crash(killed, b)
+		disk, memory := b.disk(killed), b.remembered()
+		b.start()
+		net.set(0, "a", []byte("new"), a, b)
+		crash(killed, b)
+		net.heal()
+		net.isolate(a)
+		b.fs, b.memory = disk, memory
+		b.start()
+		neverAnswers(t, b)
+		require.Nil(t, c.up().Lead(0))
+
+		net.heal()
+		b.shows(0, "a", "new")
+	})
+}
+
+func TestARunThatACopyHasDisplacedGainsNothingByARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net, a, b, c := sealedTrio(t)
+		copied := net.addOn(b.disk(killed), b.dir)
+		net.isolateOnly(b)
+		copied.start()
+		copied.shows(0, "a", "old")
+		net.isolate(a)
+		net.set(0, "a", []byte("new"), copied, c)
+		a.up().wait(4 * silentTicks)
+		crash(killed, copied, b)
+		net.isolateOnly(c)
+		b.start()
+		neverAnswers(t, b)
+		require.Nil(t, a.up().Lead(0))
+		net.heal()
+		b.shows(0, "a", "new")
+	})
+}
+
+func TestABlankReplicaCopiesWithoutALeaderBeforeItVotes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net := newNetwork(t)
+		machines := net.add(2)
+		a, b := machines[0], machines[1]
+		found(t, 1, machines...)
+		net.set(0, "a", []byte("1"), a)
+		b.wipe()
+		a.up().wait(4 * silentTicks)
+		b.start()
+		net.leader(0)
+		require.EqualValues(t, 1, b.up().Health().Snapshots)
+		b.shows(0, "a", "1")
+		net.eventually("it is no longer blank", func() bool { return !b.up().Blank() })
+	})
+}
+
+func TestASealIsKeptOnlyInMemoryOfItsUsersOwn(t *testing.T) {
+	memory, err := os.MkdirTemp("/dev/shm", "atmirror-test") //nolint:usetesting // It must be in memory.
+	if err != nil {
+		t.Skip("this system has no /dev/shm")
+	}
+	defer os.RemoveAll(memory)
+	own, err := privateMemory(memory)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(own))
+	require.NoError(t, os.Symlink(memory, own))
+	for _, dir := range []string{memory, filepath.Join(memory, "missing"), "/proc"} {
+		_, err := privateMemory(dir)
+		require.Error(t, err, dir)
+	}
+}
