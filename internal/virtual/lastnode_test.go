@@ -16,6 +16,7 @@ func TestTheAdviceToTheLastNodeWorks(t *testing.T) { playSeeds(t, "TestLastNodeC
 // One of three nodes has lost its votes when a second dies.
 func TestLastNodeChild(t *testing.T) {
 	withBucket(t, func(a *archived) {
+		a.cfg.DeadAfter = 10 * time.Second
 		a.foundAndLoad()
 		order := a.lose(a.nodes[2])
 		time.Sleep(15 * time.Second)
