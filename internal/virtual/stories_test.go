@@ -11,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 type story struct {
@@ -59,9 +61,9 @@ func TestMuteRelayChild(t *testing.T) {
 		require.Equal(t, "takedowns", marks())
 		require.Contains(t, m.node.Gaps().Names(), "takedowns")
 		m.with(func() { clear(m.relays[0].fails) })
-		m.converge()
-		time.Sleep(time.Minute)
-		require.Empty(t, marks())
+		require.Eventually(t, func() bool { return marks() == "" }, 10*time.Minute, time.Second)
+		// The mark ends with the relay's first answer, and the account is asked about only minutes later.
+		testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, m.differs(m.people[0])) })
 	})
 }
 

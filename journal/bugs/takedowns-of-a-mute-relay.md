@@ -15,3 +15,6 @@ So the mirror loads, raises `TakedownsUnknown`, and hides the account when the r
 
 **Answers now say so.** Only a node that asks the relay knows that it is mute, so it tells the others each second, and every read is marked `takedowns` for 15 s. Nothing is sent while the relays answer.
 The relay's shared state could not carry this: its `Failing` is also set in a mirror that never reads the list.
+
+**Open: the mark ends too soon.** In 20 runs it ended 2 min 26 s after the relay was back, with its first answer, and the account was hidden after 6 min 11 s. In about one run of six, it was still served after ten minutes; that is not traced.
+The mark should last until the shards' owed reviews have ended, and those should not wait out their backoff once the relay answers. A longer timer would only be a guess. The test's last check is expected to fail.
