@@ -55,3 +55,29 @@ The checker reported such updates as missing from the feed, wrongly, in about on
 
 7.6% of real accounts are inactive. `burst` and `burst/wide` now have as many among their idle repos. That also spares the mirror its questions to hosts that list every account as active,
 so a fall in requests there is no gain of the mirror's. `burst/wide-all-active` keeps the old workload.
+
+## Lateness again
+
+On a quiet machine, three runs of `burst/wide` still had a p99 of 0.13, 0.63 and 0.03 s. To trace it we ran that network alone on four cores, with no nodes:
+a client that takes the stream twice and 128 exports at a time, and 16 goroutines that do the checker's work. Other programs shared the machine, and its host took up to a tenth of the cores' time.
+
+| Cause | How it showed | Change | Gain alone |
+|---|---|---|---|
+| Timers wait during a collection | In a trace, commits overslept by 20 ms, always while marking. The goroutine that left a system call each millisecond did not cure that; we infer that it just kept its processor. | A timer's file, which idle collectors do look at | The seconds with a collection went from a p99 of 12 to 37 ms to mostly under 10 |
+| Bulk work keeps its cores when the machine gives fewer than it shows | With two busy processes on the same cores, at 15,000 commits/s, a backlog grew through each collection: 0.37, 0.38 and 1.5 s | Bulk work stands still while a commit is over 10 ms late | With the next change, and a threshold of 4 ms, 0.17 s. The run of 1.5 s was being traced. |
+| The replay window was one slice | A commit held the window's lock for 139 ms while it grew | Chunks | Not measured alone |
+| A change of rate made a new set of tokens, while hundreds still waited for the old | Read in the code | One set, from which timed work keeps the next that come back | None that we could measure |
+
+Only the second gave half a second, so it is our explanation. The runs on the quiet machine left no trace to confirm it.
+
+At 7,500 commits/s on four cores, which is half of the real run, alternating:
+
+| | Lateness, p99 in the worst 10 s | Exports, thousands of records a second |
+|---|---|---|
+| Before | 37, 18 ms | 348, 476 |
+| After | 8, 7 ms | 373, 381 |
+| Before, beside two busy processes | 64, 111 ms | 261, 282 |
+| After, beside them | 12, 19 ms | 272, 232 |
+
+Giving way at 4 ms, and until 10 ms had been calm, halved the exports in one run and gained nothing.
+Not built: touching the heap's pages ahead of time. A fresh page cost only 3 µs here.
