@@ -3,6 +3,7 @@ package atmirror
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -28,6 +29,11 @@ func exported(value any) (names []string) {
 	return names
 }
 
+// notForApps are the members that serve only the store and the outlets.
+var notForApps = []string{
+	"atp.Record.AppendExtendedJSON()", "atp.Record.StandsFor()",
+}
+
 // The types that are converted whole need no entry, since the compiler compares them.
 func TestThePublicTypesKeepInStep(t *testing.T) {
 	for _, pair := range [][2]any{
@@ -35,6 +41,7 @@ func TestThePublicTypesKeepInStep(t *testing.T) {
 		{Record{}, atp.Record{}}, {Rev(0), atp.Rev(0)}, {Reader{}, query.Reader{}}, {RepoInfo{}, query.RepoInfo{}},
 		{LogPage{}, query.LogPage{}}, {LogItem{}, query.LogItem{}},
 	} {
-		assert.Equal(t, exported(pair[1]), exported(pair[0]), "%T", pair[0])
+		inner := slices.DeleteFunc(exported(pair[1]), func(name string) bool { return slices.Contains(notForApps, fmt.Sprintf("%T.%s", pair[1], name)) })
+		assert.Equal(t, inner, exported(pair[0]), "%T", pair[0])
 	}
 }

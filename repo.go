@@ -52,6 +52,8 @@ type RepoInfo struct {
 	// Loaded says whether the mirror has a verified copy, and Records counts the records that it keeps of it.
 	Loaded  bool  `json:"loaded"`
 	Records int64 `json:"records"`
+	// Refused counts those of them that have only their CID.
+	Refused int64 `json:"refused,omitempty"`
 
 	// Active says whether the account may be shown, and Status why not.
 	Active bool   `json:"active"`
@@ -84,7 +86,7 @@ type RepoInfo struct {
 func (r *Reader) Repo(ctx context.Context, did string) (RepoInfo, error) {
 	i, err := r.inner.Repo(ctx, did)
 	return RepoInfo{
-		i.DID, Rev(i.Rev), CID(i.Head), CID(i.Root), i.Loaded, i.Records, i.Active, i.Status, i.Hidden, i.Handle, i.Host,
+		i.DID, Rev(i.Rev), CID(i.Head), CID(i.Root), i.Loaded, i.Records, i.Refused, i.Active, i.Status, i.Hidden, i.Handle, i.Host,
 		i.State, i.Why, i.Next, i.NextAt, Rev(i.Newest), i.Buffered, i.Retries, i.Resyncing, i.VerifiedAt,
 	}, err
 }
