@@ -80,8 +80,8 @@ func (s *Service) askKind(ctx context.Context, source string) (isHost bool, err 
 		return false, nil
 	}
 	c := &client.Call{URL: source + describeServerPath, Class: Repair}
-	reply, err := s.QueryJSON(ctx, c)
-	if !c.Redirected && reply.Get("availableUserDomains").IsArray() || (err == nil || c.Unserved(err)) && s.servesItsOwn(ctx, source) {
+	reply, _ := s.QueryJSON(ctx, c) // A failure shows nothing.
+	if !c.Redirected && reply.Get("availableUserDomains").IsArray() || s.servesItsOwn(ctx, source) {
 		return true, nil
 	}
 	return false, errKindUnknown

@@ -10,6 +10,8 @@
 
 **Cost.** One `describeServer` request to each source at each start.
 
-**Still open.** A takedown that comes before the answer hides the account until its new host answers, unless `--relay-is-host` names the source. The state has one status, so dropping it with the takedown could undo another's word, such as a deactivation. That needs a stored status for each source, which was not tried.
+**That was not enough.** A takedown could still come before the answer. Undoing it afterwards needs a stored status for each source. Holding it for as long as the source fails would hold the stream's cursor.
+So the source's owner now saves the kind, and a node that has started holds such an event until it has its own answer or the owner's, for 5 s at most.
+Only a source that has never answered is believed meanwhile. A node no longer asks hourly, nor because a DID names the source.
 
-**Tests.** The two stories of `virtual.TestNoWaitOutlastsItsReason` in which the new host is down. The second is expected to fail.
+**Tests.** The two stories of `virtual.TestNoWaitOutlastsItsReason` in which the new host is down.

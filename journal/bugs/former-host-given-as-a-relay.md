@@ -12,3 +12,15 @@ That is the source's own word, so no account can escape a relay by it. Each node
 **Tests.** The first five stories of `virtual.TestNoWaitOutlastsItsReason`.
 
 **Still open.** A host without that method looks just like a relay that an account has once named, and needs the flag (`TestOpenBugsOfSync`).
+
+**Later.** A source without `describeServer` is now a host if it lists no other hosts, and the first three active accounts of its listing both name it and are exported by it, with no redirect.
+The story is "it never describes itself". Other ways:
+
+| Way | Why not |
+|---|---|
+| Refuse to follow a source that shows no kind, until the operator names it | A relay that only streams shows none, is given as `--relay` by the manual, and would stop at the upgrade. |
+| No say over leavers unless it lists other hosts | Any account could escape such a relay's takedown by naming it once. Four stories test that. |
+| A relay is what carries commits of accounts that live elsewhere | A host does so too, in the moments before a move shows. |
+
+**What remains.** This is still an inference, though one that accounts alone cannot arrange. A relay passes for a host if it has no `listHosts`, keeps an archive, and its first three active accounts all name it.
+A host with neither `describeServer` nor an active account left still needs the flag, unless it had shown its kind before.

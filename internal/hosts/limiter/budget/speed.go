@@ -167,5 +167,5 @@ func (s *speed) savedSlowest() time.Duration {
 	if s.slowest*patienceFactor <= LeastPatience {
 		return 0
 	}
-	return time.Second << bits.Len64(uint64(s.slowest/time.Second))
+	return time.Second << bits.Len64(uint64((s.slowest-1)/time.Second))
 }
