@@ -61,6 +61,7 @@ type shutdown struct {
 	node     uint64        // that was refused last
 	told     time.Duration // the longest Retry-After
 	served   int           // by General and Repo together, in a window's length before it
+	tallied  int           // of those, by their replies, which a refusal can overtake
 	alone    bool          // the other of those two was served meanwhile
 }
 
@@ -137,7 +138,7 @@ func (b *bucket) answered(now Time, r Report, granted Time, late time.Duration) 
 	case r.Outcome == Succeeded:
 		b.ledger.bareSuccess(granted)
 	case r.Outcome != Refused:
-		b.ledger.uncounted(1, granted)
+		b.ledger.notStated(granted)
 	}
 	if r.RetryAfter > 0 && (r.Outcome == Refused || r.Outcome == Unavailable) {
 		b.askedToWait = max(b.askedToWait, replied+r.RetryAfter)
@@ -231,6 +232,8 @@ func (b *bucket) succeeded(now Time, r Report, granted Time) (ended *shutdown) {
 	switch {
 	case s == nil:
 	case granted < s.since:
+		s.tallied++
+		s.served = max(s.served, s.tallied)
 		if r.Limit > 0 && r.Reset == s.reset {
 			s.used = max(s.used, r.Limit-r.Remaining)
 		}

@@ -30,3 +30,15 @@ func TestOneCountIsNotTakenForTwoWhileItIsBusy(t *testing.T) {
 	assert.Equal(t, General, w.host.Bucket(Repo))
 	assert.Zero(t, w.refused)
 }
+
+func TestASlowReplyDoesNotEraseALaterRequestThatStatedNoCount(t *testing.T) {
+	h, now := New(0, false), time.Hour
+	stated := func(remaining int) Headers {
+		return Headers{Limit: 10, Remaining: remaining, Window: time.Minute, Reset: 1, ResetIn: time.Minute}
+	}
+	h.Observe(now, Report{Ticket: h.Take(now, General), Outcome: Succeeded, Headers: stated(9)})
+	slow := h.Take(now+ms, Repo)
+	h.Observe(now+3*ms, Report{Ticket: h.Take(now+2*ms, General), Outcome: Answered})
+	h.Observe(now+time.Second, Report{Ticket: slow, Route: Repo, Outcome: Succeeded, Headers: stated(8)})
+	assert.Equal(t, 7, h.buckets[General].ledger.remaining)
+}

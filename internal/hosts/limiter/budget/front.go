@@ -18,6 +18,7 @@ type front struct {
 	limit  int // zero while none is known
 	window time.Duration
 	even   even
+	learnt Time
 
 	since            Time // when the present window of testing began
 	taken            int  // in that window
@@ -73,7 +74,8 @@ func (h *Host) noteShut(now Time, b *bucket, granted Time) {
 	}
 	// A new owner has no tally, but the host's own counts are of the last window too.
 	window := b.ledger.window
-	s.served = max(b.tally.count(now, window)+o.tally.count(now, window), b.ledger.used(now)+o.ledger.used(now))
+	s.tallied = b.tally.count(now, window) + o.tally.count(now, window)
+	s.served = max(s.tallied, b.ledger.used(now)+o.ledger.used(now))
 	if o.shut != nil && now-o.shut.since < window {
 		s.served = max(s.served, o.shut.served)
 	}
@@ -91,10 +93,12 @@ func (h *Host) blameFront(now Time, b *bucket, s *shutdown) bool {
 		h.front = front{}
 		return false
 	}
-	if h.front.limit > 0 {
+	if s.since < h.front.learnt { // The other route has met the same closure, and may have counted more of its replies.
+		s.served = max(s.served, h.front.limit)
+	} else if h.front.limit > 0 {
 		s.served = min(s.served, h.front.limit)
 	}
-	h.front = front{limit: s.served, window: b.ledger.window, even: h.front.even, since: now}
+	h.front = front{limit: s.served, window: b.ledger.window, even: h.front.even, since: now, learnt: now}
 	b.ledger.hidden, b.ledger.step, o.ledger.hidden, o.ledger.step = 0, 0, 0, 0
 	return true
 }

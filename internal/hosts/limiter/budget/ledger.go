@@ -29,12 +29,13 @@ type ledger struct {
 	limit  int // zero while the host names none
 	window time.Duration
 
-	reset     int64 // names the latest window seen
-	seen      bool  // that window is the current one; otherwise we assume a fresh one
-	remaining int   // the least that any reply has reported, less uncounted requests
-	start     Time  // permits granted before this may belong to an earlier window
-	end       Time  // zero until the window's first request
-	bare      int   // successes running that had no headers
+	reset     int64  // names the latest window seen
+	seen      bool   // that window is the current one; otherwise we assume a fresh one
+	remaining int    // the least that any reply has reported, less uncounted requests
+	start     Time   // permits granted before this may belong to an earlier window
+	end       Time   // zero until the window's first request
+	unstated  []Time // when the latest requests were granted whose replies stated no count
+	bare      int    // successes running that had no headers
 
 	honoured int // the most that a window has been seen to hold
 	hidden   int // how much of limit the host was found not to honour
@@ -140,6 +141,13 @@ func (l *ledger) uncounted(n int, granted Time) {
 	}
 }
 
+// notStated charges a request whose reply stated no count, as a WebSocket's may not. A slower reply from before it must not undo that.
+func (l *ledger) notStated(granted Time) {
+	const most = 16
+	l.uncounted(1, granted)
+	l.unstated = append(l.unstated[max(0, len(l.unstated)-most+1):], granted)
+}
+
 func (l *ledger) bareSuccess(granted Time) {
 	l.uncounted(1, granted)
 	if l.bare++; l.bare >= forgetAfter {
@@ -171,6 +179,12 @@ func (l *ledger) observe(now Time, h Headers, granted, counted, replied Time) {
 		l.seen, l.reset, l.remaining, l.end = true, h.Reset, h.Remaining, math.MaxInt64
 	}
 	l.honoured = max(l.honoured, h.Limit-h.Remaining)
+	for _, later := range l.unstated {
+		if later >= granted {
+			h.Remaining--
+		}
+	}
+	l.remaining = min(l.remaining, max(0, h.Remaining))
 	if h.Window > 0 {
 		l.end = min(l.end, counted+h.Window)
 	} else {

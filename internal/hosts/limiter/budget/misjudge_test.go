@@ -242,3 +242,15 @@ func TestALowLimitThatWasLearntInAnAccidentIsSoonUnlearnt(t *testing.T) {
 	w.run(100 * time.Second)
 	w.check(t, time.Minute, 20)
 }
+
+func TestAHiddenCountIncludesTheRepliesThatItsRefusalOvertook(t *testing.T) {
+	for offset := 100 * ms; offset < 10*time.Second; offset += 700 * ms {
+		w := bluesky(1, 10*time.Second)
+		w.latency, w.jobs[General], w.jobs[Repo] = 900*ms, 1, -1
+		w.run(offset)
+		w.jobs[Repo] = 0
+		w.run(70 * time.Second) // A first count may be too high, and the next refusal mends that.
+		w.run(time.Minute)
+		assert.Greater(t, w.ok, 540, "the host allows 600; offset %v", offset)
+	}
+}
