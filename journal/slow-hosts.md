@@ -63,9 +63,22 @@ A hanging host now holds a socket for 2 minutes on its second try. The pools sti
 |---|---|
 | A listing was first to find the host open again, which counted as evidence against a hidden count | 57%, 95% |
 | The listing's ledger had begun afresh and seen no reply since, so no hidden count was considered | 20%, over 85% at every phase |
+| Replies that the first refusal overtook were not counted, and of two routes' counts the lower was kept | From 45%, over 90% |
 | A limit far below what the host had served was believed as long as any other | 93.7%, 99.6% after 100 s |
 
 I first blamed the second on the phase of the windows, and a rule for that changed nothing.
+
+Slow replies also showed a way over a stated limit. A connection to a host's stream states no count, and a slower reply from before it then erased its charge.
+
+## On the real programs
+
+One run each, on four cores that other work shared.
+
+| Case | Result |
+|---|---|
+| One export of 45 s | Loaded; it never was before |
+| 100 repos, one worker of 1.5 s | 100 exports and 4 open, against 166 and 41 |
+| `real-network`, without its faults of records and keys | 1.15 times the least time, 1.75% repeated, 0.47% refused |
 
 ## What remains
 
