@@ -68,7 +68,8 @@ A hanging host now holds a socket for 2 minutes on its second try. The pools sti
 
 I first blamed the second on the phase of the windows, and a rule for that changed nothing.
 
-Slow replies also showed a way over a stated limit. A connection to a host's stream states no count, and a slower reply from before it then erased its charge.
+Slow replies also showed a way over a stated limit. A connection to a host's stream states no count, and a slower reply from before it then erased its charge. So it did for a request that was given up.
+Seed 233 of `virtual.TestRealNetworkSeeds` failed 9 runs of 12 before, and 1 of 10 after. That one is a single refusal 2.8 s after a node was killed with three exports open, and its cause was not found.
 
 ## On the real programs
 
@@ -79,6 +80,8 @@ One run each, on four cores that other work shared.
 | One export of 45 s | Loaded; it never was before |
 | 100 repos, one worker of 1.5 s | 100 exports and 4 open, against 166 and 41 |
 | `real-network`, without its faults of records and keys | 1.15 times the least time, 1.75% repeated, 0.47% refused |
+| The same with seed 7101 | 1.28. Shards that had finished a host asked it about DIDs that only the directory names, while others still loaded. Not fixed. |
+| `scale/hosts` at a fifth of its size and sockets | Every limit kept. The load took 38 s against the last release's 28 s, which was not explained. |
 
 ## What remains
 

@@ -307,7 +307,7 @@ func (h *Host) Observe(now Time, r Report) {
 	if b := &h.buckets[h.Bucket(r.Route)]; r.Outcome == Succeeded || r.Outcome == Answered {
 		h.noteServed(now, b, r, granted)
 	} else if r.Outcome >= Failed && h.excuse(now, b, r, granted) {
-		b.ledger.uncounted(1, granted)
+		b.ledger.notStated(granted)
 		return
 	}
 	h.compareCounts(sighting{r.Headers, r.Node, granted, now}, before, r, open)
@@ -320,7 +320,7 @@ func (h *Host) Observe(now Time, r Report) {
 		return
 	case Abandoned, Failed:
 		if open {
-			b.ledger.uncounted(1, granted)
+			b.ledger.notStated(granted)
 		}
 	default:
 		b.heard = b.heard || h.first < r.Ticket && r.Ticket <= h.ticket

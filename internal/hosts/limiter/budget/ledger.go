@@ -141,7 +141,7 @@ func (l *ledger) uncounted(n int, granted Time) {
 	}
 }
 
-// notStated charges a request whose reply stated no count, as a WebSocket's may not. A slower reply from before it must not undo that.
+// notStated charges a request that got no reply, or one without a count, as a WebSocket may. A slower reply from before it must not undo that.
 func (l *ledger) notStated(granted Time) {
 	const most = 16
 	l.uncounted(1, granted)
