@@ -49,7 +49,7 @@ The simulator's hanging hosts lose a request for good, so each longer wait is pa
 |---|---|---|
 | Four times longer after each timeout | Four stalled downloads running took over ten minutes, which broke an existing test. | Longer only after 1, 4, 16... timeouts, counted for the route and for the account |
 | A trickle earns time as silence does | In `stampede`, two repos were still missing 245 s after the trickle had ended. | A trickle has its own count, and earns time from the fourth try |
-| Two minutes for each first export, and as much for each ahead of it | Three repos were still missing 160 s after their host had stopped hanging. | That needs a recent reply. A host that has not replied gets one minute, and one that hangs 30 s. |
+| Two minutes for each first export, and as much for each ahead of it | Three repos were still missing 160 s after their host had stopped hanging. | Only a host that has replied lately gets time for those ahead, and one that hangs gets 30 s. One minute for a host that had not replied repeated an export of 100 s. |
 
 A fourth counted patience from the permit, and so blamed the host for a node that had frozen. It counts from the request's last byte.
 

@@ -19,7 +19,7 @@ const (
 	describeServerPath = "/xrpc/com.atproto.server.describeServer"
 	// kindHold is how long a node that has started holds back what depends on a source's kind.
 	kindHold = 5 * time.Second
-	// kindSamples of the accounts that a source lists are looked at.
+	// kindSamples of the accounts that a source lists are looked at. Fewer show nothing: a new relay's first may well name it.
 	kindSamples = 3
 )
 
@@ -87,15 +87,15 @@ func (s *Service) askKind(ctx context.Context, source string) (isHost bool, err 
 	return false, errKindUnknown
 }
 
-// servesItsOwn reports whether the first accounts that a source lists name it, and it gives their exports itself.
+// servesItsOwn reports whether accounts from all over the first page of a source name it, and it gives their exports itself.
 // Accounts can arrange the first at a small relay, and a relay that keeps an archive does the second.
 func (s *Service) servesItsOwn(ctx context.Context, source string) bool {
 	page, err := s.listRepos(ctx, source, "", Hot)
 	active := slices.DeleteFunc(page.Repos, func(row Listed) bool { return !row.Active || row.Redirected })
-	if err != nil || len(active) == 0 || s.cfg.HostOf == nil {
+	if err != nil || len(active) < kindSamples || s.cfg.HostOf == nil {
 		return false
 	}
-	return !slices.ContainsFunc(active[:min(len(active), kindSamples)], func(row Listed) bool {
+	return !slices.ContainsFunc([]Listed{active[0], active[len(active)/2], active[len(active)-1]}, func(row Listed) bool {
 		if s.cfg.HostOf(ctx, row.DID) != source {
 			return true
 		}

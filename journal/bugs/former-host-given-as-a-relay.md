@@ -13,7 +13,7 @@ That is the source's own word, so no account can escape a relay by it. Each node
 
 **Still open.** A host without that method looks just like a relay that an account has once named, and needs the flag (`TestOpenBugsOfSync`).
 
-**Later.** A source without `describeServer` is now a host if it lists no other hosts, and the first three active accounts of its listing both name it and are exported by it, with no redirect.
+**Later.** A source without `describeServer` is now a host if it lists no other hosts, and the first, middle and last active accounts of its first page both name it and are exported by it, with no redirect.
 The story is "it never describes itself". Other ways:
 
 | Way | Why not |
@@ -22,5 +22,5 @@ The story is "it never describes itself". Other ways:
 | No say over leavers unless it lists other hosts | Any account could escape such a relay's takedown by naming it once. Four stories test that. |
 | A relay is what carries commits of accounts that live elsewhere | A host does so too, in the moments before a move shows. |
 
-**What remains.** This is still an inference, though one that accounts alone cannot arrange. A relay passes for a host if it has no `listHosts`, keeps an archive, and its first three active accounts all name it.
-A host with neither `describeServer` nor an active account left still needs the flag, unless it had shown its kind before.
+**What remains.** This is still an inference, though one that accounts alone cannot arrange. A relay passes for a host if it has no `listHosts`, keeps an archive, and those three accounts all name it. With fewer than three allowed, the story of a relay with only one account failed.
+A host with neither `describeServer` nor three active accounts still needs the flag, unless it had shown its kind before.

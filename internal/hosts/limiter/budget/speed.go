@@ -24,7 +24,7 @@ const (
 	// LeastPatience is how long any request is waited for, or patienceFactor times as long as its host has lately kept silent.
 	LeastPatience  = 30 * time.Second
 	patienceFactor = 4
-	// Some hosts build a whole export before they answer, and the others tell little of a large one. A host that has yet to reply gets half of this.
+	// Some hosts build a whole export before they answer, and the others tell little of a large one.
 	exportPatience = 2 * time.Minute
 	// MaxPatience bounds a wait that no reply has justified. It leaves time for a repair within the ten minutes.
 	MaxPatience = 8 * time.Minute
@@ -139,12 +139,8 @@ func (h *Host) Terms(now Time, r Route, open int, awaited bool) Terms {
 	s := &h.routes[r].speed
 	stall := max(LeastPatience, min(patienceFactor*s.slowest, patienceFactor*MaxPatience))
 	first, alive := stall, h.recent(now) && !h.hangs
-	switch {
-	case r != Repo || awaited && s.slowest > 0 || h.hangs:
-	case alive:
+	if r == Repo && !h.hangs && (!awaited || s.slowest == 0) {
 		first = max(first, exportPatience)
-	default:
-		first = max(first, exportPatience/2)
 	}
 	if s.took > 0 { // Those ahead of it take their time too.
 		first += min(time.Duration(float64(open-1)*s.took/s.open*float64(time.Second)), first*(firstWindow-1))
