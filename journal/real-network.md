@@ -35,11 +35,14 @@ Floats break the feed's check within seconds, which ends the run. With `detail =
 
 ## What it found in the fixes
 
-| Fault | Shown by |
-|---|---|
-| A hidden count of 200 was learnt as 40, or as 140, and stayed so for minutes | A busy machine; seed 7101 |
-| An export that always lacks a node was taken for a torn one, and asked for ten times in 28 s | The small twin |
-| A slow host went over its stated limit while its own stream was being opened | `TestRealNetworkSeeds`, seed 233 of 340 |
+| Fault | Shown by | Fixed |
+|---|---|---|
+| A hidden count of 200 was learnt as 40, or as 140, and stayed so for minutes | A busy machine; seed 7101 | Yes |
+| Questions about junk identities took three quarters of a host's allowance while its last repos waited, so the load took 1.28 times its floor | Seed 7101 | No |
+| An export that always lacks a node was taken for a torn one, and asked for ten times in 28 s | The small twin, which is therefore not in `go test` yet | No |
+| A slow host went over its stated limit while its own stream was being opened | `TestRealNetworkSeeds`, seed 233, one of 340 | Yes |
+
+`kills` ended exact in its one run, with 3.8% repeated, but took 1.74 times its floor against a limit of 1.6. It shared its four cores with another run, and the machine's host was taking a third of them.
 
 ## Wrong guesses
 

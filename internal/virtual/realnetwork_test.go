@@ -77,3 +77,12 @@ func drawSlowHosts(seed uint64) Plan {
 	s.Network.Repos.Count += 160
 	return p
 }
+
+// In this story a slow host's replies tell of a count that its own stream has added to since.
+func TestASlowHostsLimitHoldsWhileItsStreamOpens(t *testing.T) {
+	playSeeds(t, "TestSlowRepliesChild", 1)
+}
+
+func TestSlowRepliesChild(t *testing.T) {
+	playPlan(t, func(uint64) Plan { return drawRealNetwork(233) })
+}
