@@ -42,6 +42,9 @@ Floats break the feed's check within seconds, which ends the run. With `detail =
 | An export that always lacks a node was taken for a torn one, and asked for ten times in 28 s | The small twin, which is therefore not in `go test` yet | No |
 | A slow host went over its stated limit while its own stream was being opened | `TestRealNetworkSeeds`, seed 233, one of 340 | Yes |
 
+After those fixes, on busy cores, no run has passed whole. Seed 1 ended exact at 1.09 times its floor with 1.9% repeated, but 0.51% of its requests were refused, against a limit of 0.5%.
+Seed 8303 had as many refused, and 117 repos still to load after three minutes.
+
 `kills` ended exact in its one run, with 3.8% repeated, but took 1.74 times its floor against a limit of 1.6. It shared its four cores with another run, and the machine's host was taking a third of them.
 
 ## Wrong guesses
