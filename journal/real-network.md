@@ -37,7 +37,7 @@ Floats break the feed's check within seconds, which ends the run. With `detail =
 
 | Fault | Shown by | Fixed |
 |---|---|---|
-| A hidden count of 200 was learnt as 40, or as 140, and stayed so for minutes | A busy machine; seed 7101 | Yes |
+| A hidden count of 200 was learnt as 40, or as 140, and stayed so for minutes | A busy machine; seed 7101 | In part: seed 8303 still stayed near 147 for 80 s |
 | Questions about junk identities took three quarters of a host's allowance while its last repos waited, so the load took 1.28 times its floor | Seed 7101 | No |
 | An export that always lacks a node was taken for a torn one, and asked for ten times in 28 s | The small twin, which is therefore not in `go test` yet | No |
 | A slow host went over its stated limit while its own stream was being opened | `TestRealNetworkSeeds`, seed 233, one of 340 | Yes |
