@@ -108,6 +108,7 @@ type Hosts interface {
 	SeedDownFor() time.Duration
 	Notify(shard int, host string, class hosts.Class)
 	Banned(host string) bool
+	Describe(ctx context.Context, names []string) (map[string]hosts.HostStatus, error)
 	Export(ctx context.Context, host, did string, since atp.Rev) (io.ReadCloser, error)
 	Suspect() <-chan struct{}
 }

@@ -59,6 +59,8 @@ func (mute) CallsItselfHost(string) bool                  { return false }
 func (mute) KnownHost(string) bool                        { return false }
 func (mute) Banned(string) bool                           { return false }
 
+func (mute) Describe(context.Context, []string) (map[string]hosts.HostStatus, error) { return nil, nil }
+
 func (mute) BansKnown() <-chan struct{} {
 	known := make(chan struct{})
 	close(known)

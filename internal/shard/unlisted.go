@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -90,14 +91,15 @@ func (l *Leader) unlisted(resting map[string]time.Time, recovered map[string]int
 			}
 		}
 	}, func() (bool, error) { return true, nil })
+	loading := l.loadingHosts(byHost)
 	for host, p := range byHost {
 		if p.recoveries > 0 {
 			recovered[host] = p.recoveries
 		}
-		// The accounts that the host lists get its allowance first.
+		// The accounts that the host lists get its allowance first, in every shard.
 		if tallies, err := l.view.Tallies(host); err != nil {
 			return nil, nil, err
-		} else if tallies[store.Waiting] > 0 {
+		} else if tallies[store.Waiting] > 0 || loading[host] {
 			continue
 		}
 		allowed := max(free+probesPerFind*p.found-p.vain, 0)
@@ -112,4 +114,23 @@ func (l *Leader) unlisted(resting map[string]time.Time, recovered map[string]int
 		dids = append(dids, p.next[:min(allowed, len(p.next))]...)
 	}
 	return dids, again, err
+}
+
+// loadingHosts returns those of the hosts with DIDs to ask about whose allowance the cluster's backfill is using.
+// A host whose owner does not answer is left to this shard's own tally.
+func (l *Leader) loadingHosts(byHost map[string]*probes) map[string]bool {
+	var names []string
+	for host, p := range byHost {
+		if len(p.next) > 0 {
+			names = append(names, host)
+		}
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, searchRest)
+	defer cancel()
+	statuses, _ := l.env.Hosts.Describe(ctx, names)
+	loading := map[string]bool{}
+	for host, status := range statuses {
+		loading[host] = status.FinishSeconds > 0
+	}
+	return loading
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -122,6 +124,29 @@ func TestANodeThatGotNoRowOfAListingAsksAboutUnlistedDIDs(t *testing.T) {
 			require.Equal(t, asks, probed(t, l), "after outcome %d", outcome)
 		})
 	}
+}
+
+// loadingElsewhere is a cluster in which other shards have yet to fetch some of the host's listed repos.
+type loadingElsewhere struct {
+	mute
+	seconds atomic.Int64
+}
+
+func (h *loadingElsewhere) Describe(context.Context, []string) (map[string]hosts.HostStatus, error) {
+	return map[string]hosts.HostStatus{namedHost: {FinishSeconds: float64(h.seconds.Load())}}, nil
+}
+
+func TestUnlistedDIDsWaitWhileOtherShardsLoadTheHost(t *testing.T) {
+	cluster := new(loadingElsewhere)
+	cluster.seconds.Store(30)
+	withNamedHost(t, 1, func(t *testing.T, l *Leader, _ func() *sync.Map) {
+		require.NoError(t, l.ListingEnded(t.Context(), namedHost, sweep.End{}))
+		time.Sleep(time.Minute)
+		require.False(t, probed(t, l))
+		cluster.seconds.Store(0)
+		time.Sleep(time.Minute)
+		require.True(t, probed(t, l))
+	}, func(env *Env) { env.Hosts = cluster })
 }
 
 func TestANewLeaderOfALargeShardSearchesWithoutAWholeRest(t *testing.T) {
