@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -59,6 +60,7 @@ type Follower struct {
 
 	comparison comparison
 	last       ending
+	newestSent atomic.Pointer[newestSent]
 }
 
 // source is what a run reads, and how.
@@ -114,6 +116,7 @@ func (f *Follower) connect(ctx context.Context) error {
 	}
 	if err = f.read(ctx, src, from, served); errors.Is(err, errFutureCursor) || errors.Is(err, errRenumbered) {
 		f.Logger.Warn("a labeler's stream is read again from its start", "labeler", f.Labeler, "why", err)
+		f.newestSent.Store(nil)
 		return f.read(ctx, src, start, served)
 	}
 	return err

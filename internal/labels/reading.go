@@ -33,7 +33,8 @@ type reading struct {
 	// resumed is closed once the stream has proved to be the one that the place is in.
 	resumed chan struct{}
 	// aside brings labels from elsewhere than this connection, which say nothing of its place.
-	aside chan frame
+	// newest does so for the stream's end.
+	aside, newest chan frame
 	// listed brings the pages of the listing, and stored answers each.
 	listed  chan frame
 	stored  chan bool
@@ -53,7 +54,8 @@ type reading struct {
 	unverified map[int][]Received
 	count      int
 	bytes      int
-	reachedAll bool // the last batches
+	reachedAll bool  // the last batches
+	newestSeq  int64 // the highest that it has taken from the stream's end
 	warn       rate.Sometimes
 }
 
@@ -70,7 +72,7 @@ func (f *Follower) read(ctx context.Context, src source, from Place, served bool
 	r := &reading{
 		Follower: f, source: src, began: f.Date(), at: from, from: from, sent: slices.Repeat([]int64{from.Seq}, f.Shards),
 		progress: progress{caughtUp: make(chan struct{}), seq: from.Seq, movedAt: last.movedAt, bySigns: last.bySigns}, resumed: make(chan struct{}), aside: make(chan frame),
-		listed: make(chan frame), stored: make(chan bool),
+		newest: make(chan frame), listed: make(chan frame), stored: make(chan bool),
 		formerKeys: sync.OnceValues(func() (map[verify.Key]time.Time, error) { return f.FormerKeys(ctx, f.Labeler) }),
 		skipping:   skipping{highest: from.Seq, replayed: last.highest, toCheck: make(chan check, 1), checked: make(chan check, 1)},
 		pending:    map[int][]Received{}, unverified: map[int][]Received{}, warn: rate.Sometimes{Interval: time.Minute},
@@ -167,24 +169,6 @@ func (r *reading) watchSource(ctx context.Context) error {
 	return nil
 }
 
-// readNewest follows the stream's end on a connection of its own, until the history has been read.
-func (r *reading) readNewest(ctx context.Context) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		select {
-		case <-r.progress.caughtUp:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
-	for more := true; more; more = syncx.Sleep(ctx, mostAskPause) {
-		if conn, err := r.Dial(ctx, streamURL(r.host, noCursor)); err == nil {
-			_ = readFrames(ctx, conn, r.aside) // The history brings whatever this misses.
-		}
-	}
-}
-
 // carry returns nil once the frames have ended, and all are sent.
 func (r *reading) carry(ctx context.Context, frames <-chan frame) (err error) {
 	report := time.NewTicker(reportEvery)
@@ -207,6 +191,10 @@ func (r *reading) carry(ctx context.Context, frames <-chan frame) (err error) {
 		case f := <-r.aside:
 			r.noteLoss(f)
 			r.take(f)
+		case f := <-r.newest:
+			r.noteLoss(f)
+			r.take(f)
+			r.newestSeq = max(r.newestSeq, f.Seq)
 		case f := <-r.listed:
 			r.take(f)
 			err = r.send(ctx, false)
@@ -358,6 +346,9 @@ func (r *reading) send(ctx context.Context, toAll bool) error {
 		if !follows {
 			return errShardLacks
 		}
+	}
+	if err == nil && r.reachedAll {
+		r.noteNewestSent()
 	}
 	return err
 }
