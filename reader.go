@@ -75,6 +75,9 @@ func counterOf(c query.Counter) Counter { return Counter(c) }
 // Version returns the version of the app that reads go to now. It is an older one while a new one is being built.
 func (r *Reader) Version(ctx context.Context) (int, error) { return r.inner.Version(ctx) }
 
+// Now returns the date. If the relays and the directory agree that this machine's clock is wrong, it is theirs.
+func (r *Reader) Now() time.Time { return r.inner.Now() }
+
 // Sum returns the value of each counter.
 func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 	return r.inner.Sum(ctx, keys)

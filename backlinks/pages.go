@@ -45,7 +45,7 @@ func (r request) paging(order string) (at place, limit int, err error) {
 	const clockBits = 10
 	query := crc32.ChecksumIEEE(append([]byte(order), r.list[:]...))
 	at.Query = query
-	binary.BigEndian.PutUint64(at.Future[:], uint64(time.Now().Add(clockSlack).UnixMicro())<<clockBits)
+	binary.BigEndian.PutUint64(at.Future[:], uint64(r.now.Add(clockSlack).UnixMicro())<<clockBits)
 	cursor, err := hex.DecodeString(r.FormValue("cursor"))
 	if err == nil && len(cursor) > 0 {
 		var n int

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/httpjson"
@@ -37,6 +38,7 @@ type request struct {
 	*http.Request
 	list       list
 	collection string
+	now        time.Time // not the machine's, which may be slow
 }
 
 func (s service) handler(method func(request) (any, error)) httpjson.Handler {
@@ -52,7 +54,7 @@ func (s service) handler(method func(request) (any, error)) httpjson.Handler {
 		case !s.engine.Collections(r.Context()).Has(collection):
 			return nil, fmt.Errorf("%w: %s", atmirror.ErrNotKept, collection)
 		}
-		return method(request{r, listOf(new([]byte), subject, source), collection})
+		return method(request{r, listOf(new([]byte), subject, source), collection, s.reader.Now()})
 	})
 }
 

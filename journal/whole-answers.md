@@ -53,3 +53,20 @@ A flag in each shard's answer would be exact, but needs each shard's header at e
 
 The second row was the proposed fix, untimed, and it holds until the raise to version 7. On a cluster, a follower also pays a second round trip for the barrier; that was not measured.
 Letting requests gather for 2 ms between censuses gained nothing that showed (178 to 189 µs), and was taken out. To have `track` wait out the reuse would cost reads nothing, but every order that opens a gap would have to remember to wait.
+
+## Each shard's part carries its gaps
+
+The new census for each request was exact, and too dear for reads. So an app read again takes a recent census, for what no shard knows (listings, losses), and asks each of its shards for that shard's own gaps, from the snapshot that it reads (`query/marks.go`).
+A part is short only if its own shard has a repo that waits, is parked, or lacks a collection, and the header in the same snapshot says so. Headers are recalled until the shard is next written.
+
+- The request names how many changes of collections the census knew of. A shard with another count says `collections`. That also closes the narrowing which landed between a census and its read.
+- A read of all shards no longer asks the first shard about collections, since it is among them. That round is saved against the last release.
+- A count's answer is a list of numbers, so its gaps follow as one more. A new call would have needed the old one beside it until the raise.
+- Before version 7 the question is in an unexported field, so it reaches only the caller's own node. That is all of a read on up to three nodes. For parts from elsewhere a new census follows the read.
+- A ranking takes the recent census, and its own gaps. Listings of repos keep the new census, which is small beside their work.
+
+Nothing is stored, so hiding, erasure, backups and recoveries do not touch it.
+
+**A new host** went unmarked for up to 10 s, since a node rested that long between questions about listings, each of which visits every host. The rest is now the owner's, who ends it on adding a host. Every census asks, so the window is one census, 2 ms a shard.
+
+MEASURED

@@ -18,9 +18,9 @@ import (
 const clockSlack = time.Minute
 
 // firstFutureTID is the lowest record key that is from the future.
-func firstFutureTID() uint64 {
+func firstFutureTID(now time.Time) uint64 {
 	const clockBits = 10
-	return uint64(time.Now().Add(clockSlack).UnixMicro()) << clockBits
+	return uint64(now.Add(clockSlack).UnixMicro()) << clockBits
 }
 
 // A place in a list is one of these parts, the firstFutureTID of its first page, and the engine's cursor.
@@ -67,12 +67,13 @@ func decodeCursor(cursor string, n int) (before, place []byte, _ error) {
 type datedList struct {
 	scan  func(atmirror.Range) (entries []atmirror.IndexEntry, next []byte, err error)
 	tidOf func(atmirror.IndexEntry) uint64
+	now   time.Time // not the machine's, which may be slow
 }
 
 // page reads the list newest first. after, next and the entries' cursors are places.
 func (l datedList) page(after []byte, limit int) (entries []atmirror.IndexEntry, next []byte, err error) {
 	if len(after) == 0 {
-		future := firstFutureTID()
+		future := firstFutureTID(l.now)
 		after = binary.BigEndian.AppendUint64([]byte{wholeList}, future)
 		entries, next, err = l.pageOfPart(after, limit)
 		if err != nil || len(entries) == 0 && next == nil || len(entries) > 0 && l.tidOf(entries[0]) < future {

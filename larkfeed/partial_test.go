@@ -96,7 +96,7 @@ func requireFetchedPostsOnTheFrontPage(ctx context.Context, t require.TestingT, 
 func requireEveryReadNotes(t *testing.T, reader *atmirror.Reader, did string) {
 	samples := []any{[][]byte{{1}}, []atmirror.Key{{DID: did, Key: []byte{1}}}, atmirror.Range{}, atmirror.Ranking{Size: 1}, 1}
 	for method := range reflect.TypeOf(reader).Methods() {
-		if slices.Contains([]string{"Repo", "Records", "EachRecord", "ListRecords", "Log", "Version"}, method.Name) {
+		if slices.Contains([]string{"Repo", "Records", "EachRecord", "ListRecords", "Log", "Version", "Now"}, method.Name) {
 			continue
 		}
 		ctx := reads.ForRequest(t.Context())

@@ -93,6 +93,7 @@ func (s service) listReactions(ctx context.Context, uri string, kinds []reaction
 		return kind, e.Key[len(prefixes[kind].Key):]
 	}
 	entries, next, err := datedList{
+		now: s.reader.Now(),
 		scan: func(r atmirror.Range) ([]atmirror.IndexEntry, []byte, error) {
 			return s.reader.ScanMany(ctx, prefixes, r)
 		},

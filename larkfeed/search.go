@@ -143,6 +143,7 @@ func (s service) walk(ctx context.Context, q query, word int, after []byte, limi
 // newest returns a page of the posts that are indexed under some spellings of a word, less most of those that lack one of the others.
 func (s service) newest(ctx context.Context, spelt, others []string, after []byte, limit int) (entries []atmirror.IndexEntry, next []byte, err error) {
 	return datedList{
+		now: s.reader.Now(),
 		scan: func(r atmirror.Range) ([]atmirror.IndexEntry, []byte, error) {
 			for _, other := range others {
 				if len(spellings(other)) == 1 { // The posts' texts decide about the rest.

@@ -52,7 +52,7 @@ func (s service) top(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	future := firstFutureTID()
+	future := firstFutureTID(s.reader.Now())
 	var fresh []datedPost
 	for _, item := range items {
 		if uri, ok := unpackPost(item); ok && item[0] == postTag {

@@ -231,7 +231,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	n.wg.Go(func() { n.merger.Run(n.ctx, n.Shards()) })
 	n.wg.Go(n.watchClock)
 	n.wg.Go(func() { n.KeepRankings(n.ctx) })
-	n.wg.Go(func() { n.WatchRelays(n.ctx, n.hosts.Unheard) })
+	n.wg.Go(func() { n.WatchRelays(n.ctx, n.lacksTakedowns) })
 	if err := n.recallTrust(); err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 type statusReads struct {
@@ -85,6 +86,8 @@ type Stats struct {
 	// StreamLateSeconds is the least of those, or that of hosts' own streams while they make up for the relays.
 	RelayLateSeconds  map[string]float64 `json:"relay_late_s,omitempty"`
 	StreamLateSeconds float64            `json:"stream_late_s"`
+	// Replaying, from version.Seventh, is set while some shard that it leads reads the events of an outage.
+	Replaying bool `json:"-" cbor:"replaying,omitempty"`
 	// Staleness and Unloaded are of the shards that the node leads.
 	Staleness staleness.Report     `json:"-" cbor:"staleness"`
 	Unloaded  staleness.HostSample `json:"-" cbor:"unloaded"`
@@ -146,6 +149,7 @@ func (n *Node) Stats() Stats {
 	unloaded := staleness.HostSample{}
 	n.leaders.Range(func(_, l any) bool {
 		s.Leads++
+		s.Replaying = s.Replaying || l.(*shard.Leader).Replaying() && n.cluster.ActiveVersion() >= version.Seventh
 		lacks := l.(*shard.Leader).Staleness()
 		reports = append(reports, lacks.Report)
 		unloaded.Add(lacks.Unloaded)
@@ -156,6 +160,16 @@ func (n *Node) Stats() Stats {
 	})
 	s.Staleness, s.Unloaded = staleness.Sum(reports), unloaded.Cut(reportedHosts, "node")
 	return s
+}
+
+// lacksTakedowns reports whether this node knows that some relay may have taken down accounts that are served.
+func (n *Node) lacksTakedowns() bool {
+	for _, l := range n.leaders.Range {
+		if l.(*shard.Leader).LacksTakedowns() {
+			return true
+		}
+	}
+	return len(n.hosts.Unheard()) > 0
 }
 
 // AllStats asks every node for its Stats. Keys are peer addresses.

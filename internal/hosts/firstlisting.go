@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -24,9 +25,26 @@ func (s *Service) Listing(ctx context.Context) (bool, error) {
 
 // reportOn answers for one shard.
 func (s *Service) reportOn(ctx context.Context, shard int, q Query) (Summary, error) {
-	sum, err := atOwner(s, (*owner).report)(ctx, shard, q)
+	sum, err := atOwner(s, (*owner).reportOrRecall)(ctx, shard, q)
 	if errors.Is(err, rpc.ErrRetry) && q.OnlyListing && s.cfg.LocalRows != nil {
 		return s.storedListings(shard)
+	}
+	return sum, err
+}
+
+// listingsRest keeps the question about listings, which visits every host, to a hundredth of the time.
+const listingsRest, longestListingsRest = 100, 10 * time.Second
+
+// reportOrRecall remembers for a while that there is no first listing. A new host ends that.
+func (o *owner) reportOrRecall(ctx context.Context, q Query) (Summary, error) {
+	began, until := time.Now(), o.listed.Load()
+	if q.OnlyListing && until != nil && began.Before(*until) {
+		return Summary{}, nil
+	}
+	sum, err := o.report(ctx, q)
+	if q.OnlyListing && err == nil && sum.Listing+sum.Unread+sum.UnreadRelays == 0 {
+		rest := listingsRest * time.Duration(o.s.cluster.Shards()) * time.Since(began)
+		o.listed.CompareAndSwap(until, new(time.Now().Add(min(rest, longestListingsRest))))
 	}
 	return sum, err
 }

@@ -52,6 +52,8 @@ type owner struct {
 	tasks      syncx.Gate // of its hosts
 	relistings sync.Map   // when each was ordered, by its key
 
+	listed atomic.Pointer[time.Time] // until when it is taken to have no first listing
+
 	changedMu sync.Mutex // is taken after a host's
 	changed   map[string]bool
 
@@ -286,6 +288,7 @@ func (o *owner) add(_ context.Context, found []finding) (struct{}, error) {
 		if o.known[f.Name] == nil {
 			o.known[f.Name], added[f.Name] = o.s.sweeps.Host(o, f.Name, sweep.Saved{}), true
 			o.unsaved[o.listingRow(f.Name)] = encodeRow(sweep.Saved{})
+			o.listed.Store(&time.Time{})
 		}
 		if f.Shard != noShard {
 			o.known[f.Name].NamedBy(f.Shard)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -23,9 +24,16 @@ type appRequest[T any] struct {
 	Arg T
 }
 
+// countRequest is a read of some counters. If it asks for gaps, they follow the sums as one more number.
+type countRequest struct {
+	App     AppRef
+	Arg     [][]byte
+	gapsAsk `cbor:",omitempty"`
+}
+
 type appReads struct {
 	apps        *rpc.Method[none, []appStatus]
-	sum         *rpc.Method[appRequest[[][]byte], []int64]
+	sum         *rpc.Method[countRequest, []int64]
 	get, lookup sizedMethod[appRequest[[]Key], [][]byte]
 	scan        sizedMethod[appRequest[scanRequest], scanPage]
 	counters    sizedMethod[appRequest[Range], counterPage]
@@ -78,7 +86,7 @@ func onApp[T, Resp any](q *Service, name string, usual func(T) int, fn func(stor
 }
 
 // readSums gives the shares of all the shards that it can answer for as those of the first of them. They all have one request.
-func (q *Service) readSums(ctx context.Context, shards []int, reqs []appRequest[[][]byte]) ([][]int64, []error) {
+func (q *Service) readSums(ctx context.Context, shards []int, reqs []countRequest) ([][]int64, []error) {
 	sums := make([][]int64, len(shards))
 	return sums, q.pass(ctx, shards, costly, func(p *pass) {
 		failed := func() (n int) {
@@ -91,10 +99,16 @@ func (q *Service) readSums(ctx context.Context, shards []int, reqs []appRequest[
 		}
 		for { // A shard that fails in the middle is left out of the next try.
 			apps := make([]uint32, q.cluster.Shards())
+			var told atomic.Uint32
 			p.each(func(_ int, v store.View) error {
 				a, err := q.completeApp(v, reqs[0].App)
+				if err != nil {
+					return err
+				}
+				gaps, err := reqs[0].answer(v)
 				if err == nil {
 					apps[v.Shard] = a.ID
+					told.Or(uint32(gaps))
 				}
 				return err
 			})
@@ -104,7 +118,11 @@ func (q *Service) readSums(ctx context.Context, shards []int, reqs []appRequest[
 			}
 			count := p.moment.Count(apps, reqs[0].Arg)
 			if p.each(func(_ int, v store.View) error { return count.Read(v.Shard) }); failed() == before {
-				sums[slices.Index(p.errs, nil)] = count.Sums()
+				share := count.Sums()
+				if gaps := told.Load(); gaps != 0 {
+					share = append(slices.Clip(share), int64(gaps))
+				}
+				sums[slices.Index(p.errs, nil)] = share
 				return
 			}
 		}

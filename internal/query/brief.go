@@ -8,8 +8,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
-// briefs returns what a census needs of each shard's progress. In a whole mirror every request waits for that,
-// so a node answers with one barrier, and reads only the shards that have been written since it last did.
+// briefs returns what a census needs of each shard's progress. A node answers with one barrier,
+// and reads only the shards that have been written since it last did.
 func (q *Service) briefs(ctx context.Context) ([]shardProgress, error) {
 	if q.cluster.ActiveVersion() < version.Seventh {
 		return q.calls.progress.CallAll(ctx, nil)
@@ -20,17 +20,18 @@ func (q *Service) briefs(ctx context.Context) ([]shardProgress, error) {
 func (q *Service) readBriefs(ctx context.Context, shards []int, _ []none) ([]shardProgress, []error) {
 	briefs := make([]shardProgress, len(shards))
 	return briefs, q.pass(ctx, shards, slight, func(p *pass) {
-		p.each(func(i int, v store.View) (err error) {
-			briefs[i], err = layers.Recall(v, readBrief)
+		p.each(func(i int, v store.View) error {
+			brief, err := layers.Recall(v, readBrief)
+			briefs[i] = *brief
 			return err
 		})
 	})
 }
 
-func readBrief(v store.View) (shardProgress, error) {
+func readBrief(v store.View) (*shardProgress, error) {
 	p, err := readProgress(v, nil)
 	h := p.Header
 	p.Header = store.Header{Format: h.Format, LastRepo: h.LastRepo, Repos: h.Repos, Scope: h.Scope, Collections: h.Collections, FilterChange: h.FilterChange}
 	p.Scrub = store.Scrub{}
-	return p, err
+	return &p, err
 }

@@ -2,15 +2,12 @@ package query
 
 import (
 	"context"
-	"iter"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // Gaps are the reasons why an answer about many repos may lack something.
@@ -41,12 +38,9 @@ func (g Gaps) Names() (names []string) {
 func (g Gaps) String() string { return strings.Join(g.Names(), ", ") }
 
 const (
-	// censusLastsPerShard bounds the reads of shards' headers to 500 a second while there are gaps, however many requests there are.
-	// A whole mirror has only the bound that one reading runs at a time.
+	// censusLastsPerShard bounds the censuses' reads of shards' headers to 500 a second, however many app reads there are.
 	censusLastsPerShard = 2 * time.Millisecond
 	censusPatience      = time.Second
-	// A request's reads share their marks for notedFor.
-	notedFor = 100 * time.Millisecond
 )
 
 // A census is one reading of all the shards' gaps.
@@ -70,8 +64,6 @@ func (c *census) ended() bool {
 
 // censuses lets a node's requests share the latest.
 type censuses struct {
-	listedUntil atomic.Pointer[time.Time]
-
 	mu     sync.Mutex
 	latest *census
 }
@@ -100,9 +92,9 @@ func (q *Service) readGaps() (Gaps, Kept) {
 	ctx, cancel := context.WithTimeout(context.Background(), censusPatience) // It is not one client's.
 	defer cancel()
 	gaps, kept := q.readShardGaps(ctx)
-	if gaps&(gapUnloaded|gapUnknown) != 0 {
+	if gaps&(gapUnloaded|gapUnknown) != 0 || q.cfg.Listing == nil {
 		return gaps, kept
-	} else if unlisted, asked := q.unlisted(ctx); !asked || unlisted != 0 {
+	} else if unlisted := q.unlisted(ctx); unlisted != 0 {
 		return gaps | unlisted, kept
 	}
 	return q.readShardGaps(ctx) // A listing that has ended meanwhile has added repos.
@@ -120,39 +112,45 @@ func (q *Service) readShardGaps(ctx context.Context) (gaps Gaps, kept Kept) {
 	if err != nil {
 		return gapUnknown, kept
 	}
+	kept = keptBy(shards)
 	var repos Counts
 	for _, s := range shards {
 		repos.add(s.Header.Repos, 0)
+		gaps |= s.gaps(kept.Changes)
 	}
-	if repos.Pending+repos.Failing > 0 || repos.Known == 0 && shards[0].Header.Scope != store.ChosenRepos {
+	if repos.Known == 0 && shards[0].Header.Scope != store.ChosenRepos {
 		gaps |= gapUnloaded
 	}
-	if shards[0].LacksTracks {
-		gaps |= gapLoss
-	}
-	if repos.Parked > 0 {
-		gaps |= gapParked
-	}
-	if kept = keptBy(shards); kept.Changing {
+	if kept.Changing {
 		gaps |= gapCollections
 	}
 	return gaps, kept
 }
 
-// listingsRest keeps the question about listings, which visits every host, to a hundredth of the time.
-const listingsRest, longestListingsRest = 100, 10 * time.Second
-
-func (q *Service) unlisted(ctx context.Context) (_ Gaps, asked bool) {
-	all, began := q.calls.censuses, time.Now()
-	if until := all.listedUntil.Load(); q.cfg.Listing == nil || until != nil && began.Before(*until) {
-		return 0, false
-	} else if listing, err := q.cfg.Listing(ctx); err != nil {
-		return gapUnknown, true
-	} else if listing {
-		return gapUnloaded, true
+// gaps returns the shard's own, for a reader who knows of so many changes of collections.
+func (p *shardProgress) gaps(changes uint64) (gaps Gaps) {
+	if repos := &p.Header.Repos; repos[store.Waiting]+repos[store.Failing] > 0 {
+		gaps |= gapUnloaded
 	}
-	all.listedUntil.Store(new(time.Now().Add(min(listingsRest*time.Since(began), longestListingsRest))))
-	return 0, true
+	if p.Header.Repos[store.Parked] > 0 {
+		gaps |= gapParked
+	}
+	if p.LacksTracks {
+		gaps |= gapLoss
+	}
+	if f := &p.Header.FilterChange; f.Order != changes || changes > 0 && (f.Scanning || f.Lacking > 0) {
+		gaps |= gapCollections
+	}
+	return gaps
+}
+
+func (q *Service) unlisted(ctx context.Context) Gaps {
+	if listing, err := q.cfg.Listing(ctx); err != nil {
+		return gapUnknown
+	} else if listing {
+		return gapUnloaded
+	}
+	return 0
 }
 
 // Gaps returns those of the mirror's repos as they are now.
@@ -172,81 +170,4 @@ func (q *Service) Partial(ctx context.Context) Gaps {
 		gaps |= gapLabels
 	}
 	return gaps
-}
-
-// noteGaps comes before each read of many repos, so that a gap which closes meanwhile is noted.
-func (q *Service) noteGaps(ctx context.Context) {
-	r := notesOf(ctx)
-	if r == nil {
-		return
-	}
-	r.noting.Lock()
-	defer r.noting.Unlock()
-	if time.Since(r.notedAt) >= notedFor {
-		r.note(q.recentGaps(ctx) | q.gate.unheard.gaps())
-		r.notedAt = time.Now()
-	}
-}
-
-// recentGaps may take gaps from an earlier census. That there are none, only a new one can show.
-func (q *Service) recentGaps(ctx context.Context) Gaps {
-	began := time.Now().Add(-time.Nanosecond)
-	c := q.censusAfter(time.Time{})
-	if c.began.After(began) {
-		return c.gaps
-	} else if c.gaps == 0 {
-		return q.censusAfter(began).gaps
-	} else if len(c.kept.Collections) > 0 && !c.kept.Changing { // An order for more may have returned since. It reaches the first shard first.
-		if first, err := readShard(ctx, q.gate, q.calls.progress, 0, nil); err != nil {
-			return c.gaps | gapUnknown
-		} else if first.Header.FilterChange.Order != c.kept.Changes {
-			return c.gaps | gapCollections
-		}
-	}
-	return c.gaps
-}
-
-// noteLosses also follows a read, which may have waited for a recovery.
-func (q *Service) noteLosses(ctx context.Context, shards iter.Seq[int]) {
-	for s := range shards {
-		if q.cluster.Recovered(s).Accepted {
-			notesOf(ctx).note(gapLoss)
-		}
-	}
-}
-
-// gapNotes has the gaps of one request's reads.
-type gapNotes struct {
-	noting  syncx.LongMutex
-	notedAt time.Time
-	gaps    atomic.Uint32
-}
-
-type gapNotesKey struct{}
-
-// NotingGaps is for the reads of a request that may not come to ForRequest.
-func NotingGaps(ctx context.Context) context.Context {
-	return context.WithValue(ctx, gapNotesKey{}, new(gapNotes))
-}
-
-func notesOf(ctx context.Context) *gapNotes {
-	if r := requestOf(ctx); r != nil {
-		return &r.gapNotes
-	}
-	notes, _ := ctx.Value(gapNotesKey{}).(*gapNotes)
-	return notes
-}
-
-func (r *gapNotes) note(gaps Gaps) {
-	if r != nil {
-		r.gaps.Or(uint32(gaps))
-	}
-}
-
-// GapsOf returns those of the reads that were made with a context from ForRequest or NotingGaps.
-func GapsOf(ctx context.Context) Gaps {
-	if r := notesOf(ctx); r != nil {
-		return Gaps(r.gaps.Load())
-	}
-	return 0
 }

@@ -92,6 +92,9 @@ func (r *Reader) Version(ctx context.Context) (int, error) {
 	return ref.Version, err
 }
 
+// Now returns the agreed date.
+func (r *Reader) Now() time.Time { return r.q.cfg.Date() }
+
 // Sum returns the value of each counter.
 func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 	done, err := r.q.turns.admit(ctx)
@@ -103,25 +106,32 @@ func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.q.noteGaps(ctx)
+	ask := r.q.askGaps(ctx, true)
 	claim, size := memory.ClaimOf(ctx), int64(8*len(keys)*r.q.cluster.Shards())
 	if err := r.q.gate.reserve(ctx, size, r.q.allShards); err != nil {
 		return nil, err
 	}
 	defer claim.Add(-size)
 	shares, err := watched(ctx, r.q.gate, r.q.allShards, func(ctx context.Context) ([][]int64, error) {
-		return r.q.calls.sum.CallAll(ctx, appRequest[[][]byte]{ref, keys})
+		return r.q.calls.sum.CallAll(ctx, countRequest{ref, keys, ask})
 	})
 	if err != nil {
 		return nil, err
 	}
 	r.q.noteLosses(ctx, r.q.allShards)
 	sums := make([]int64, len(keys))
+	var told []Gaps
 	for _, share := range shares {
+		if len(share) > len(keys) {
+			share, told = share[:len(keys)], append(told, Gaps(share[len(keys)]))
+		} else if len(share) > 0 {
+			told = append(told, 0)
+		}
 		for i, n := range share {
 			sums[i] += n
 		}
 	}
+	r.q.noteTold(ctx, ask, told)
 	return sums, nil
 }
 

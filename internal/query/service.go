@@ -87,6 +87,7 @@ func New(cfg Config) *Service {
 		return err
 	}}
 	q.gate.unheard.tell = rpc.RegisterNode(q.cluster.Calls(), "relays.unheard", q.gate.unheard.note)
+	q.gate.unheard.stored = q.holdsUnheard
 	q.calls = calls{
 		mirrorReads:  q.registerMirrorReads(),
 		appReads:     q.registerAppReads(),

@@ -38,14 +38,16 @@ func (r *room) use(n int) error {
 }
 
 type sizedRequest[Req any] struct {
-	Req  Req
-	Room int
+	Req     Req
+	Room    int
+	gapsAsk `cbor:",omitempty"`
 }
 
 // sizedAnswer has no Resp if Used is more than the room.
 type sizedAnswer[Resp any] struct {
 	Resp Resp
 	Used int
+	Gaps Gaps `cbor:",omitempty"`
 }
 
 // sizedMethod is a read whose answers may be large. Its caller reserves their memory first, so the
@@ -80,8 +82,11 @@ func registerSized[Req, Resp any](q *Service, name string, e effort, usual func(
 				resp, err := read(v, reqs[i].Req, room)
 				if answers[i].Used = room.used; errors.Is(err, errNoRoom) {
 					return nil
+				} else if err != nil {
+					return err
 				}
 				answers[i].Resp = resp
+				answers[i].Gaps, err = reqs[i].answer(v)
 				return err
 			})
 		})
@@ -109,9 +114,15 @@ func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req
 		}
 		defer done()
 	}
+	var ask gapsAsk
+	told := make([]Gaps, 0, len(reqs))
 	if m.marks != nil {
-		m.marks.noteGaps(ctx)
-		defer m.marks.noteLosses(ctx, maps.Keys(reqs))
+		_, first := reqs[0]
+		ask = m.marks.askGaps(ctx, first)
+		defer func() {
+			m.marks.noteTold(ctx, ask, told)
+			m.marks.noteLosses(ctx, maps.Keys(reqs))
+		}()
 	}
 	claim := memory.ClaimOf(ctx)
 	asking := make(map[int]sizedRequest[Req], len(reqs))
@@ -120,7 +131,7 @@ func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req
 		if claim == nil && most == anyRoom {
 			size = anyRoom
 		}
-		asking[s] = sizedRequest[Req]{req, size}
+		asking[s] = sizedRequest[Req]{req, size, ask}
 	}
 	resps, used := make(map[int]Resp, len(reqs)), 0
 	for len(asking) > 0 {
@@ -140,7 +151,7 @@ func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req
 				r.Room = max(4*r.Room, answer.Used+r.Room)
 				asking[s], wanted = r, wanted+r.Room
 			} else {
-				resps[s], used = answer.Resp, used+answer.Used
+				resps[s], used, told = answer.Resp, used+answer.Used, append(told, answer.Gaps)
 				delete(asking, s)
 			}
 		}

@@ -70,8 +70,16 @@ func forEachShard(ctx context.Context, shards iter.Seq[int], fn func(context.Con
 
 // watched makes a call for a client. A node learns only after some seconds that a shard has stopped, and each read that
 // waits meanwhile keeps a socket. So once too many are late, the next goes on only if its shards answer a trial read.
-func watched[T any](ctx context.Context, g *gate, shards iter.Seq[int], call func(context.Context) (T, error)) (T, error) {
-	if notesOf(ctx).note(g.unheard.gaps()); memory.ClaimOf(ctx) == nil {
+func watched[T any](ctx context.Context, g *gate, shards iter.Seq[int], call func(context.Context) (T, error)) (_ T, err error) {
+	if notes := notesOf(ctx); notes != nil {
+		notes.note(g.unheard.gaps())
+		defer func() {
+			if err == nil {
+				notes.note(g.unheard.gapsOfAnswer())
+			}
+		}()
+	}
+	if memory.ClaimOf(ctx) == nil {
 		return call(ctx)
 	}
 	ctx, cancel := context.WithCancel(ctx)

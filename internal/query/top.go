@@ -140,7 +140,9 @@ func (r *Reader) Top(ctx context.Context, ranking Ranking) (Top, error) {
 	if ranking.Size < 1 || ranking.Size > MaxRanked {
 		return Top{}, fmt.Errorf("%w ranking: its size must be from 1 to %d, not %d", ErrInvalid, MaxRanked, ranking.Size)
 	}
-	r.q.noteGaps(ctx)
+	if notes := notesOf(ctx); notes != nil { // The ranking adds those of its making.
+		notes.note(r.q.censusAfter(time.Time{}).gaps | r.q.gate.unheard.gaps())
+	}
 	ref, err := r.app(ctx)
 	if err != nil {
 		return Top{}, err

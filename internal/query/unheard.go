@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/version"
 )
@@ -17,6 +18,9 @@ const unheardEvery, unheardFor = time.Second, 15 * time.Second
 type unheard struct {
 	tell *rpc.NodeMethod[none, none]
 	told atomic.Pointer[time.Time]
+	// stored stands in until a node that has just begun to answer would have been told.
+	stored      func() bool
+	firstAnswer atomic.Pointer[time.Time]
 }
 
 func (u *unheard) note(context.Context, none) (none, error) {
@@ -31,10 +35,35 @@ func (u *unheard) gaps() Gaps {
 	return 0
 }
 
-// WatchRelays has the cluster's answers marked while this node finds some relays mute. It returns once ctx has ended.
-func (q *Service) WatchRelays(ctx context.Context, mute func() []string) {
+// gapsOfAnswer is gaps for a read that has just had its answer.
+func (u *unheard) gapsOfAnswer() Gaps {
+	if u.firstAnswer.Load() == nil {
+		u.firstAnswer.Store(new(time.Now()))
+	}
+	if u.stored != nil && time.Since(*u.firstAnswer.Load()) < 3*unheardEvery && u.stored() {
+		return gapTakedowns
+	}
+	return u.gaps()
+}
+
+// holdsUnheard reports whether one of this node's replicas has yet to ask all that a relay has failed to answer.
+func (q *Service) holdsUnheard() (found bool) {
+	for s := 0; s < q.cluster.Shards() && !found; s++ {
+		_ = q.scrub.Committed(s, func(v store.View) error { // One that it lacks has no say.
+			reviews, err := v.Reviews()
+			for _, r := range reviews.ByRelay {
+				found = found || r.Unheard
+			}
+			return err
+		})
+	}
+	return found
+}
+
+// WatchRelays has the cluster's answers marked while this node lacks some relay's takedowns. It returns once ctx has ended.
+func (q *Service) WatchRelays(ctx context.Context, lacks func() bool) {
 	for u := &q.gate.unheard; syncx.Sleep(ctx, unheardEvery); {
-		if len(mute()) == 0 {
+		if !lacks() {
 			continue
 		} else if u.told.Store(new(time.Now())); q.cluster.ActiveVersion() >= version.Seventh {
 			telling, cancel := context.WithTimeout(ctx, unheardFor/3)

@@ -57,7 +57,7 @@ func (s *Server) Staleness(ctx context.Context) (Staleness, error) {
 		reports = append(reports, n.Staleness)
 		unloaded.Add(n.Unloaded)
 		flowing = flowing || n.HostStreams > 0 && now.CommitsPerS > 0
-		onTime = onTime && n.StreamLateSeconds <= promisedLag && n.OldestSeconds <= stallAfter
+		onTime = onTime && n.StreamLateSeconds <= promisedLag && n.OldestSeconds <= stallAfter && !n.Replaying
 	}
 	sum := Staleness{Report: staleness.Sum(reports), Dropped: droppedBy(nodes)}
 	names := slices.AppendSeq(slices.Collect(maps.Keys(unloaded)), maps.Keys(sum.Finds))

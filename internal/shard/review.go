@@ -1,13 +1,17 @@
 package shard
 
 import (
+	"errors"
+	"maps"
 	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -15,6 +19,8 @@ const (
 	reviewRate = 200
 	// A review stops for a while after so many failures running.
 	reviewFailures = 3
+	// muteRest is the longest wait after an attempt that got no answer. Each node lets few questions through to such a relay.
+	muteRest = 15 * time.Second
 	// A relay whose list is not read is reviewed again after leastReviewRest, and at most reviewRestEach more for each repo in the cluster.
 	leastReviewRest, reviewRestEach = 5 * time.Minute, 100 * time.Millisecond
 	// listPatience is how long a review waits for a reading of the list, whose rows spare it questions.
@@ -72,8 +78,15 @@ func (l *Leader) loadReviews() error {
 }
 
 func (l *Leader) saveReviews() {
-	w := l.shard.NewWrites()
-	w.PutReviews(l.reviews.state)
+	w, state := l.shard.NewWrites(), l.reviews.state
+	if l.log.Version() < version.Seventh {
+		state.ByRelay = maps.Clone(state.ByRelay)
+		for relay, r := range state.ByRelay {
+			r.Unheard = false
+			state.ByRelay[relay] = r
+		}
+	}
+	w.PutReviews(state)
 	_, _ = l.log.Write(w) // It fails only once the leader has stopped.
 }
 
@@ -99,6 +112,18 @@ func (l *Leader) oweReviews(relays []string) {
 	}
 }
 
+// LacksTakedowns reports whether the shard has yet to ask all that some relay has failed to answer.
+func (l *Leader) LacksTakedowns() bool {
+	l.reviews.mu.Lock()
+	defer l.reviews.mu.Unlock()
+	for _, r := range l.reviews.state.ByRelay {
+		if r.Unheard {
+			return true
+		}
+	}
+	return false
+}
+
 // reviewRelay runs for as long as the shard is led.
 func (l *Leader) reviewRelay(name string) error {
 	var stoppedAt string // by failures
@@ -111,7 +136,7 @@ func (l *Leader) reviewRelay(name string) error {
 			if relay.Covered() {
 				*r = store.Review{Gaps: relay.Gaps + 1}
 			} else if relay.MustBeAsked() && due && (!r.Running || stoppedAt == passEnded) {
-				*r, stoppedAt, owedAt = store.Review{Gaps: relay.Gaps + 1, Running: true}, "", time.Now()
+				*r, stoppedAt, owedAt = store.Review{Gaps: relay.Gaps + 1, Running: true, Unheard: r.Unheard}, "", time.Now()
 			}
 		})
 		awaitsList := relay.BeingRead() && time.Since(owedAt) < listPatience
@@ -125,7 +150,7 @@ func (l *Leader) reviewRelay(name string) error {
 		if onward = !onward && stoppedAt != "" && stoppedAt != passEnded; onward {
 			from = stoppedAt
 		}
-		reached, failed, err := l.reviewAfter(name, from, onward, l.activeSince(name, state.Gaps))
+		reached, failed, mute, err := l.reviewAfter(name, from, onward, l.activeSince(name, state.Gaps))
 		if err != nil {
 			return err
 		}
@@ -133,9 +158,14 @@ func (l *Leader) reviewRelay(name string) error {
 			stoppedAt = ""
 		}
 		stoppedAt = max(stoppedAt, reached)
-		if wait = max(min(2*wait, actor.RetryCap), time.Since(began)); !failed {
+		longest := actor.RetryCap
+		if mute {
+			longest = muteRest
+			l.updateReview(name, func(r *store.Review) { r.Unheard = true })
+		}
+		if wait = max(min(2*wait, longest), time.Since(began)); !failed {
 			wait, stoppedAt, routineAt = time.Second, "", l.nextRoutineReview()
-			l.updateReview(name, func(r *store.Review) { r.Running, r.After = false, "" })
+			l.updateReview(name, func(r *store.Review) { r.Running, r.After, r.Unheard = false, "", r.Unheard && r.Owed })
 		}
 	}
 	return nil
@@ -155,9 +185,10 @@ func (l *Leader) nextRoutineReview() time.Time {
 const passEnded = "\xff"
 
 // reviewAfter carries on from a place. The stored one passes no repo that the relay has failed on.
-func (l *Leader) reviewAfter(relay, after string, failedBefore bool, active *repoSet) (reached string, failed bool, err error) {
+// The relay is mute if it was asked, and failed every time.
+func (l *Leader) reviewAfter(relay, after string, failedBefore bool, active *repoSet) (reached string, failed, mute bool, err error) {
 	var state actor.State
-	failed, running := failedBefore, 0
+	failed, running, replied := failedBefore, 0, false
 	unknown := func(r *actor.Repo) bool { return r.RelaysMatter() && !active.take(r.ID) }
 	done, err := l.visitSlowly(after, reviewRate, unknown, func(did string) (more bool, err error) {
 		if state, err = l.view.State(did); err != nil {
@@ -168,7 +199,10 @@ func (l *Leader) reviewAfter(relay, after string, failedBefore bool, active *rep
 			_, err = l.call(did, func(r *repo) { r.Relayed(l.world(), claim) })
 		}
 		if reached, running = did, running+1; resync.Heard(failure) {
-			running = 0
+			running, replied = 0, true
+		} else if errors.Is(failure, hosts.ErrNoMethod) { // There is nothing to wait for.
+			replied = true
+			l.updateReview(relay, func(r *store.Review) { r.Unheard = false })
 		}
 		if failed = failed || running > 0 || err != nil; !failed {
 			l.updateReview(relay, func(r *store.Review) { r.After = did })
@@ -178,5 +212,5 @@ func (l *Leader) reviewAfter(relay, after string, failedBefore bool, active *rep
 	if done {
 		reached = passEnded
 	}
-	return reached, failed || !done, err
+	return reached, failed || !done, running > 0 && !replied, err
 }

@@ -36,6 +36,7 @@ type stream struct {
 	// date is that of the last frame, and movedAt when the last batch was dealt.
 	date, movedAt moment
 	faults        faults
+	caughtUp      atomic.Bool // at some time in this lead
 
 	mu      sync.Mutex
 	batches []*frameBatch // not finished, or behind one that is not
@@ -92,7 +93,9 @@ func (s *stream) pump(placed func()) error {
 			room.Release(streamRoom)
 			placed()
 		}
-		cursor = batch.Through
+		if cursor = batch.Through; !s.caughtUp.Load() && len(batch.Frames) > 0 && !sub.Behind() {
+			s.caughtUp.Store(true)
+		}
 		if err := l.log.Wait(l.ctx, l.log.Backlog()); err != nil {
 			return err
 		}

@@ -123,8 +123,8 @@ func (t *Tracker) Note(did string, was, is Standing, now time.Time) {
 		w.arrived(is.Waiting-was.Waiting, now)
 	}
 	applied := is.Rev > was.Rev
-	for w.count > is.Waiting { // Those that left without a new revision were forged, or repeats.
-		t.timeOldestLocked(w, w.count-is.Waiting, applied, now)
+	for w.count > max(0, is.Waiting) { // Those that left without a new revision were forged, or repeats.
+		t.timeOldestLocked(w, w.count-max(0, is.Waiting), applied, now)
 	}
 	if applied && w.count == is.Waiting {
 		if w.since = now; w.count > 0 {

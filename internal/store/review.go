@@ -19,6 +19,8 @@ type Review struct {
 	Owed    bool   `cbor:"2,keyasint,omitempty"` // another is to follow
 	Running bool   `cbor:"3,keyasint,omitempty"`
 	After   string `cbor:"4,keyasint,omitempty"` // a DID
+	// Unheard is set from an attempt at which the relay gave no answer, until no review is owed. It is stored from version.Seventh.
+	Unheard bool `cbor:"5,keyasint,omitempty"`
 }
 
 // It lies beside the header, which is written far more often.

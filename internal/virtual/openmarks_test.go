@@ -1,7 +1,9 @@
 package virtual
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +17,8 @@ import (
 
 // See journal/whole-answers.md.
 var openMarkStories = []func(*archived){
-	countAfterATrackInAWholeMirror, recoveryLacksListedLabels, recoveryLacksLabelsListedSinceItsBackup, rankingFromBeforeALoadEnds, requestThatReadsAgainMuchLater,
+	readAfterATrack(1, sumRecords), recoveryLacksListedLabels, recoveryLacksLabelsListedSinceItsBackup, rankingFromBeforeALoadEnds, requestThatReadsAgainMuchLater,
+	readAfterATrack(3, sumRecords), readAfterATrack(1, listCounters), readAfterATrack(3, listCounters),
 }
 
 func TestAnswersAreMarkedExactlyWhenTheyAreShort(t *testing.T) {
@@ -29,28 +32,43 @@ func TestOpenMarksChild(t *testing.T) {
 	})
 }
 
-func countAfterATrackInAWholeMirror(a *archived) {
-	a.size, a.cfg.Shards = 1, 32
-	a.found("")
-	a.awaitServed(a.allDIDs()...)
-	require.NoError(a.t, a.nodes[0].Untrack(a.ctx, a.did(0)))
-	time.Sleep(time.Minute)
-	a.within(5*time.Minute, "a whole answer", func() bool { return a.nodes[0].Gaps() == 0 })
-	require.NoError(a.t, a.world.Inject(sim.Fault{Kind: "host-down", Host: "all"}))
-	time.Sleep(time.Second)
-	mark := func() string {
-		ctx := query.NotingGaps(a.ctx)
-		_, err := a.nodes[0].Reader("hoard").Sum(ctx, [][]byte{[]byte("records")})
-		require.NoError(a.t, err)
-		return query.GapsOf(ctx).String()
+func sumRecords(ctx context.Context, r *query.Reader) error {
+	_, err := r.Sum(ctx, [][]byte{[]byte("records")})
+	return err
+}
+
+func listCounters(ctx context.Context, r *query.Reader) error {
+	_, _, err := r.Counters(ctx, query.Range{})
+	return err
+}
+
+// readAfterATrack asks every node of a whole mirror, of which only one has the repo's shard.
+func readAfterATrack(nodes int, read func(context.Context, *query.Reader) error) func(*archived) {
+	return func(a *archived) {
+		a.size, a.cfg.Shards = nodes, 32
+		a.found("")
+		a.awaitServed(a.allDIDs()...)
+		require.NoError(a.t, a.nodes[0].Untrack(a.ctx, a.did(0)))
+		time.Sleep(time.Minute)
+		a.within(5*time.Minute, "a whole answer", func() bool { return a.nodes[0].Gaps() == 0 })
+		require.NoError(a.t, a.world.Inject(sim.Fault{Kind: "host-down", Host: "all"}))
+		time.Sleep(time.Second)
+		marks := func() (all []string) {
+			for _, n := range a.nodes[:nodes] {
+				ctx := query.NotingGaps(a.ctx)
+				require.NoError(a.t, read(ctx, n.Reader("hoard")))
+				all = append(all, query.GapsOf(ctx).String())
+			}
+			return all
+		}
+		require.Equal(a.t, make([]string, nodes), marks())
+		time.Sleep(time.Millisecond)
+		require.NoError(a.t, a.nodes[0].Track(a.ctx, a.did(0)))
+		atOnce := marks()
+		time.Sleep(time.Second)
+		require.Equal(a.t, slices.Repeat([]string{"unloaded"}, nodes), marks())
+		require.Equal(a.t, marks(), atOnce)
 	}
-	require.Empty(a.t, mark())
-	time.Sleep(time.Millisecond)
-	require.NoError(a.t, a.nodes[0].Track(a.ctx, a.did(0)))
-	atOnce := mark()
-	time.Sleep(time.Second)
-	require.Equal(a.t, "unloaded", mark())
-	require.Equal(a.t, "unloaded", atOnce)
 }
 
 func recoveryLacksListedLabels(a *archived) {

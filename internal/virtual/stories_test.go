@@ -11,12 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/query"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 type story struct {
@@ -38,8 +36,10 @@ func TestStories(t *testing.T) {
 
 func TestAnswersAreMarkedWhileARelayHidesItsTakedowns(t *testing.T) {
 	t.Parallel()
-	out, err := play(t.Context(), os.Args[0], "TestMuteRelayChild", 0, t.TempDir())
-	require.NoError(t, err, "%s", out)
+	for variant := range uint64(2) {
+		out, err := play(t.Context(), os.Args[0], "TestMuteRelayChild", variant, t.TempDir())
+		require.NoError(t, err, "%s", out)
+	}
 }
 
 func TestMuteRelayChild(t *testing.T) {
@@ -47,6 +47,9 @@ func TestMuteRelayChild(t *testing.T) {
 		m := newMirror(ctx, t)
 		defer m.close()
 		m.relays[0].says[m.people[0]], m.relays[0].fails = "takendown", map[string]int{"listRepos": 500, "getRepoStatus": 500}
+		if *from == 1 { // Its list works, and has only active accounts.
+			delete(m.relays[0].fails, "listRepos")
+		}
 		m.start()
 		for _, p := range m.people[1:] {
 			m.promised(func() error { return m.differs(p) })
@@ -60,10 +63,11 @@ func TestMuteRelayChild(t *testing.T) {
 		}
 		require.Equal(t, "takedowns", marks())
 		require.Contains(t, m.node.Gaps().Names(), "takedowns")
+		m.start()
+		require.Equal(t, "takedowns", marks(), "just after a restart")
 		m.with(func() { clear(m.relays[0].fails) })
-		require.Eventually(t, func() bool { return marks() == "" }, 10*time.Minute, time.Second)
-		// The mark ends with the relay's first answer, and the account is asked about only minutes later.
-		testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, m.differs(m.people[0])) })
+		require.Eventually(t, func() bool { return marks() == "" }, 3*time.Minute, time.Second)
+		require.NoError(t, m.differs(m.people[0]))
 	})
 }
 

@@ -16,5 +16,15 @@ So the mirror loads, raises `TakedownsUnknown`, and hides the account when the r
 **Answers now say so.** Only a node that asks the relay knows that it is mute, so it tells the others each second, and every read is marked `takedowns` for 15 s. Nothing is sent while the relays answer.
 The relay's shared state could not carry this: its `Failing` is also set in a mirror that never reads the list.
 
-**Open: the mark ends too soon.** In 20 runs it ended 2 min 26 s after the relay was back, with its first answer, and the account was hidden after 6 min 11 s. In about one run of six, it was still served after ten minutes; that is not traced.
-The mark should last until the shards' owed reviews have ended, and those should not wait out their backoff once the relay answers. A longer timer would only be a guess. The test's last check is expected to fail.
+**Fixed: the mark ended too soon.** In 20 runs it ended 2 min 26 s after the relay was back, with its first answer, and the account was hidden after 6 min 11 s, or in about one run of six after over ten minutes.
+
+The delay is the review's backoff, by reading. After ten minutes of failures each attempt is four minutes from the next, and attempts take turns: one goes back to the first failure, and one goes on from the last.
+An attempt that goes on counts as failed even if all its questions are answered. So the relay's return cost up to four minutes, then four more if that attempt was of the second kind, and four more each time another shard had taken the node's one probe in two seconds.
+
+- An attempt that gets no answer at all is now followed by a rest of 15 s at most. The probes bound what reaches the relay.
+- Such an attempt sets `Review.Unheard`, which lasts until the shard owes that relay no review, or its list has shown all takedowns. A leader that has it tells all nodes, as before. It is stored from version 7, so it outlasts a change of leader.
+- That also marks a case which had no mark: a relay that lists only active accounts, and fails `getRepoStatus`.
+- On three real nodes, each one that was restarted then answered unmarked for 0.2 to 0.7 s, until it was told. For three seconds from its first answer, a node now reads the flag from its own replicas.
+- A relay that says it lacks the method clears the flag. Otherwise one outage would mark its mirror for good.
+
+The flag names no account, so hiding and erasure leave it alone. A restore or a recovery brings back an old one, and orders the reviews that end it.
