@@ -80,9 +80,10 @@ func (w watched) awaitAlert(name string, patience time.Duration) string {
 	return w.alert(name)
 }
 
-func (w watched) awaitHealth() {
+// awaitHealth allows only the alerts that are named.
+func (w watched) awaitHealth(but ...string) {
 	w.t.Helper()
-	matters := func(a api.Alert) bool { return a.Name != "ClockWrong" } // Some seeds' machines have that.
+	matters := func(a api.Alert) bool { return a.Name != "ClockWrong" && !slices.Contains(but, a.Name) } // Some seeds' clocks are wrong.
 	for began := time.Now(); ; time.Sleep(2 * time.Second) {
 		var s api.Status
 		if w.call(w.ctx, 0, "/v1/status", nil, &s) == nil && !slices.ContainsFunc(s.Alerts, matters) && s.Repos.Synchronized == 80 && s.Staleness.Behind == 0 && w.freshness().Live {
@@ -128,12 +129,13 @@ func TestFailingRelayChild(t *testing.T) {
 			require.False(t, w.freshness().Live)
 		}
 		require.Equal(t, "away", w.status().Consumers[0].State)
-		w.awaitHealth()
+		w.awaitHealth("ConsumerBehind")
 
 		w.fault(sim.Fault{Kind: "relay-silence", For: 40 * second})
 		require.Contains(t, w.awaitAlert("RelaySilent", 30*time.Second), "flow of events stopped")
 		require.False(t, w.freshness().Live)
-		w.awaitHealth()
+		w.awaitHealth("ConsumerBehind")
+		w.awaitAlert("ConsumerBehind", time.Minute)
 	})
 }
 
