@@ -69,4 +69,16 @@ Nothing is stored, so hiding, erasure, backups and recoveries do not touch it.
 
 **A new host** went unmarked for up to 10 s, since a node rested that long between questions about listings, each of which visits every host. The rest is now the owner's, who ends it on adding a host. Every census asks, so the window is one census, 2 ms a shard.
 
-MEASURED
+**Measured:** one count over HTTP, 64 shards, a whole mirror, one commit a second. The programs ran side by side on 4 cores of a very busy machine, and were measured in turn, three times for 2 s.
+The figures are the median CPU of all nodes for a request, in µs. They include the idle work, which is most of it for one client on a cluster.
+
+| Nodes, clients | The last release | A new census | Carried gaps | The same before the raise |
+|---|---|---|---|---|
+| 1, 1 | 688 | 858 | 548 | 620 |
+| 1, 32 | 278 | 450 | 297 | 319 |
+| 3, 1 | 4,952 | 9,725 | 4,501 | |
+| 3, 32 | 982 | 1,297 | 1,031 | |
+| 5, 1 | 11,191 | | 13,512 | |
+| 5, 32 | 2,361 | | 2,367 | |
+
+Runs of one program differed by up to half, so the first and third columns cannot be told apart, except perhaps for one client on five nodes. At 50 commits a second on one node they were 430 and 416 µs, and the new census 642.
