@@ -80,6 +80,12 @@ func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
 	}
 }
 
+func TestATimeMayHaveASpace(t *testing.T) {
+	list, err := readExclusions(listFile(t, exportedTitle+"\nerased,did:web:a.test,2027-01-31 12:00:00Z\n"))
+	require.NoError(t, err)
+	require.Equal(t, "2027-01-31T12:00:00.000000Z", list.Orders[0].Place.String())
+}
+
 func TestNoRowOfExclusionsIsDroppedOrTakenForAnother(t *testing.T) {
 	t.Parallel()
 	for _, text := range []string{

@@ -115,7 +115,7 @@ func (f *exclusionsFile) addOrder(status orders.Status, name string, cells []str
 	} else if _, err := hosts.Name(name); err != nil {
 		return err
 	}
-	err = o.Place.UnmarshalText([]byte(f.place(cells)))
+	err = o.Place.UnmarshalText([]byte(strings.Replace(f.place(cells), " ", "T", 1)))
 	f.all.Orders = append(f.all.Orders, o)
 	return err
 }

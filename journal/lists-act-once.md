@@ -18,6 +18,10 @@ A flag in the layout would hold up every node until the one with the list came b
 - A restore's first start. It leaves out the undated lines of a known list, if any shard has a digest from those days.
 - An import (lists-1). We first meant to have every import ask before it purges a served account. That would break each scheduled import, and no header says whether a mirror is that old.
   But the change log notes of each load whether the account had been gone. An undated line for such an account is refused, unless a row says who let it in. An account that was deleted and came back is refused too, which costs one date.
-  An early `unhide` leaves nothing, so an import hides that account again. That deletes nothing.
+  That missed the commonest case: an account that the founding list had kept from ever being loaded. So in a shard that took a list in those days, every undated line about a loaded account or a host is refused unless it is in force.
+  In other old mirrors an early `unhide` leaves nothing, so an import hides that account again. See [the test](finds/growth-orders.md).
+
+**A list that comes back.** A line that is deleted after its lifting, and added again, gives the old digest. Nodes may have different lists, so the shards cannot tell which is the later.
+Each node keeps the digests that it has started with, and checks the lines of one that returns. Keeping only the last digest would refuse a node that was down while the file changed and a line was lifted.
 
 **`--collections`** was said to count only at creation, while a restart without it was taken for `*` and refused. No setting now means whatever the mirror keeps. A list that it never had is still refused, since whoever gave it expects a change.

@@ -22,6 +22,8 @@ Now each shard comes whole from the copy that lacks least, and then from the lat
 - **The operator can choose** the 625,000 repos over the 18. The warning says how. In a bucket that choice is a manifest of its own, which also keeps the sweep from its parts.
 
 A lost change log does not count against a copy: no consumer could go on in the earlier one either.
-Several directories in one salvage make one file, which has no room for a second copy's orders. There a sounder copy is taken only if it has all the orders of the latest.
+Several directories in one salvage make one file. At first a sounder copy was taken there only if it had all the orders of the latest, so one late order chose the damaged copy, and the others' orders were dropped.
+Now the file's description has the orders that the copy taken lacks. A new kind of frame would have no limit, but the fifth release could not read the file. It ignores the field, and demands a list instead.
+The description holds 1 MB, or some 9,000 orders. Beyond that the command says to salvage each directory by itself.
 
 **The price.** The default loses apps' writes since the backup, and later changes on hosts that have died since. A salvaged repo whose state is lost no longer gets its revision from the log, so its host could serve an older one, as after any restore.

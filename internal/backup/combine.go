@@ -22,7 +22,7 @@ func Combine(chains []*Chain, latest bool) (*Combination, error) {
 		rule = latestFirst
 	}
 	c := &Combination{info: first.Info, from: make([]*Chain, first.Shards)}
-	c.info.Base, c.info.Loss, c.info.Short, c.info.ShardsBegan = nil, Loss{}, nil, nil
+	c.info.Base, c.info.Loss, c.info.Short, c.info.ShardsBegan, c.info.Orders = nil, Loss{}, nil, nil, nil
 	for _, chain := range chains {
 		f := chain.newest()
 		if f.Cluster != first.Cluster || f.Shards != first.Shards {
@@ -60,7 +60,7 @@ func (c *Combination) take(shard int, chains []*Chain, rule func(a, b grade) int
 			return err
 		}
 		list, err := ordersAmong(wholeRows(dumps), shard, grades[i].applied < grades[best].applied)
-		if c.orders = append(c.orders, list...); err != nil {
+		if c.orders = append(append(c.orders, list...), chain.newest().Orders[shard]...); err != nil {
 			return err
 		}
 	}

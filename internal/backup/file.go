@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/orders"
 )
 
 // A backup is a first line, and then frames: a kind, a 32-bit length and that many bytes. The info comes first.
@@ -34,7 +35,10 @@ const (
 	frameFailed   = 'f' // why the node has given up; nothing follows
 )
 
-var errAgain = errors.New("the shard begins again")
+var (
+	errAgain         = errors.New("the shard begins again")
+	errTooManyOrders = errors.New("the directories differ by more orders than one salvage holds: salvage each by itself, into one bucket or for `restore --with`")
+)
 
 // Info describes a backup.
 type Info struct {
@@ -52,6 +56,8 @@ type Info struct {
 	Loss Loss `json:"loss,omitzero"`
 	// Short has the shards that lack repos which they had, with the operator's knowledge.
 	Short []int `json:"short,omitempty"`
+	// Orders has, by shard, those that only the copies had which a salvage did not take. Loss.Exclusions is then set, since format 6 ignores them.
+	Orders map[int][]orders.Order `json:"orders,omitempty"`
 	// ShardsBegan has the start of the backup that each shard is from, if there may be several.
 	ShardsBegan []time.Time `json:"shardsBegan,omitempty"`
 
@@ -98,7 +104,9 @@ func (b *writer) frame(kind byte, body []byte) {
 func (b *writer) shard(fn func() error) error {
 	if b.size == 0 {
 		var info []byte
-		info, b.err = json.Marshal(b.info)
+		if info, b.err = json.Marshal(b.info); len(info) > maxFrame {
+			b.err = errTooManyOrders
+		}
 		b.write([]byte(magic))
 		b.frame(frameInfo, info)
 	}

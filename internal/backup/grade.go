@@ -68,7 +68,8 @@ func choose(shard int, copies []grade, rule func(a, b grade) int, loss *Loss) in
 	return best
 }
 
-// ordersAmong reads a dump's small rows. An undated exclusion of an earlier copy than the one taken may have been lifted without a trace, and is left out.
+// ordersAmong reads a dump's small rows. An undated exclusion may have been lifted without a trace, so it is left out
+// if the copy is earlier than the one taken, or if the first shard decides it.
 func ordersAmong(rows replica.Rows, shard int, earlier bool) ([]orders.Order, error) {
 	all, ended := orders.Set{}, errors.New("the small rows end")
 	err := rows(func(batch []byte) error {
@@ -82,7 +83,9 @@ func ordersAmong(rows replica.Rows, shard int, earlier bool) ([]orders.Order, er
 	if err != nil && !errors.Is(err, ended) {
 		return nil, err
 	}
-	return slices.DeleteFunc(uploadedBy(shard, all.Sorted()), func(o orders.Order) bool { return earlier && o.Undated() && o.Status.Excludes() }), nil
+	return slices.DeleteFunc(all.Sorted(), func(o orders.Order) bool {
+		return (earlier || shard != 0 && o.Key().Topic.Shared()) && o.Undated() && o.Status.Excludes()
+	}), nil
 }
 
 // Supersedes reports whether it may replace a copy of a shard that ends at some entry. What a salvage could not read, that copy may have.

@@ -44,6 +44,9 @@ func BeginRestore(r io.Reader) (*Restoring, error) {
 	if combined, is := r.(*Combined); is {
 		from.orders = combined.orders
 	}
+	for shard := range b.Shards {
+		from.orders = append(from.orders, b.Orders[shard]...)
+	}
 	return from, checkFormat(b.Info)
 }
 

@@ -51,6 +51,7 @@ func (s *Source) Salvage(ctx context.Context, w io.Writer) error {
 func salvage(ctx context.Context, w io.Writer, info Info, log *slog.Logger, find func(shard int) (survivor, error)) (err error) {
 	sources := make([]survivor, info.Shards)
 	var common shardbackup.Common
+	info.Orders = map[int][]orders.Order{}
 	for shard := range sources {
 		if sources[shard], err = find(shard); err != nil {
 			return fmt.Errorf("backing up shard %d: %w", shard, err)
@@ -58,6 +59,9 @@ func salvage(ctx context.Context, w io.Writer, info Info, log *slog.Logger, find
 		found := sources[shard]
 		if info.Loss.add(shard, found); (found.recovered.Accepted || len(found.Holes) > 0) && !slices.Contains(info.Short, shard) {
 			info.Short = append(info.Short, shard)
+		}
+		if len(found.others) > 0 {
+			info.Orders[shard] = found.others
 		}
 		common, found.Consumers = common.Or(found.Common), nil // One list of them is enough.
 	}
@@ -72,9 +76,9 @@ func salvage(ctx context.Context, w io.Writer, info Info, log *slog.Logger, find
 // survivor is a replica, with what cannot be read of it.
 type survivor struct {
 	*shardbackup.Survey
-	applied   uint64     // may be 0 among equals
-	behind    bool       // see [replica.Stopped]
-	orders    orders.Set // only of a stopped node
+	applied   uint64         // may be 0 among equals
+	behind    bool           // see [replica.Stopped]
+	others    []orders.Order // see [Info.Orders]
 	recovered cluster.Recovered
 	open      func(context.Context, shardbackup.Salvage) (io.ReadCloser, error)
 }

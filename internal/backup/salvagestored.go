@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/backup/archive"
+	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/replica"
 )
 
@@ -106,7 +107,7 @@ func uploadSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (
 		return offer{}, err
 	}
 	m := &archive.Manifest{Begun: archive.Begun{Cluster: in.Cluster, Began: in.Began}, Origin: in.Origin, Apps: in.Apps, Rewound: in.Rewound, Shards: make([]archive.Chain, in.Shards)}
-	id := max(archive.IDAt(in.Began), newest.ID.Next())
+	id, shared := max(archive.IDAt(in.Began), newest.ID.Next()), orders.Set{}
 	err = in.shards(func(shard int, stream io.Reader) error {
 		dump, err := replica.ReadDump(stream, uint16(shard))
 		if err != nil {
@@ -133,8 +134,13 @@ func uploadSalvage(ctx context.Context, a *archive.Archive, salvage io.Reader) (
 			more, _ := ordersAmong(storedRows(ctx, a, shard, other), shard, !earlier) // The salvage must not fail with the backup.
 			list = append(list, more...)
 		}
-		return a.AddOrders(ctx, in.Cluster, shard, list)
+		list = append(list, in.Orders[shard]...)
+		shared.Add(slices.DeleteFunc(slices.Clone(list), func(o orders.Order) bool { return !o.Key().Topic.Shared() }))
+		return a.AddOrders(ctx, in.Cluster, shard, slices.DeleteFunc(list, func(o orders.Order) bool { return o.Key().Topic.Shared() }))
 	})
+	if err == nil {
+		err = a.AddOrders(ctx, in.Cluster, 0, shared.Sorted())
+	}
 	return offer{m, in.Loss}, err
 }
 

@@ -52,12 +52,36 @@ func SalvageDirs(ctx context.Context, w io.Writer, dirs []string, log *slog.Logg
 		}
 		found = append(found, noSurvivor(shard))
 		latest := slices.MinFunc(found, func(a, b survivor) int { return latestFirst(a.grade(), b.grade()) })
-		// One file has only one copy's orders, so a copy that lacks some is no choice.
-		found = slices.DeleteFunc(found, func(s survivor) bool { return len(s.orders.News(latest.orders.Sorted())) > 0 })
-		best := slices.MinFunc(found, func(a, b survivor) int { return soundestFirst(a.grade(), b.grade()) })
-		best.behind = best.behind || best.applied < latest.applied
-		return best, nil
+		slices.SortStableFunc(found, func(a, b survivor) int { return soundestFirst(a.grade(), b.grade()) })
+		best := found[0]
+		var err error
+		if len(found) > 2 {
+			best.others, err = ordersBesideTheFirst(ctx, shard, found)
+		}
+		best.behind = best.behind || best.applied < latest.applied || len(best.others) > 0
+		return best, err
 	})
+}
+
+// ordersBesideTheFirst returns those that the first copy lacks, as salvages of the others would have them.
+func ordersBesideTheFirst(ctx context.Context, shard int, copies []survivor) ([]orders.Order, error) {
+	sets := [2]orders.Set{{}, {}}
+	for i, s := range copies {
+		stream, err := s.open(ctx, shardbackup.Salvage{Survey: *s.Survey, Now: time.Now()})
+		if err != nil {
+			return nil, err
+		}
+		var list []orders.Order
+		dump, err := replica.ReadDump(stream, uint16(shard))
+		if err == nil {
+			list, err = ordersAmong(dump.Each, shard, s.applied < copies[0].applied)
+		}
+		if stream.Close(); err != nil {
+			return nil, err
+		}
+		sets[min(i, 1)].Add(list)
+	}
+	return sets[0].News(sets[1].Sorted()), nil
 }
 
 // disk is a stopped node's directory.
@@ -95,8 +119,7 @@ func (d *disk) survey(ctx context.Context, shard int) (survivor, error) {
 	if err == nil && r.MayBePart {
 		err = shardbackup.SurveyEnd(v, found)
 	}
-	readable, _ := v.Orders(orders.Erasure) // The survey has any damage.
-	return survivor{Survey: found, orders: readable, applied: r.Applied(), behind: r.Behind, recovered: d.Recovered[shard], open: dumpOf(r, v, d.view)}, err
+	return survivor{Survey: found, applied: r.Applied(), behind: r.Behind, recovered: d.Recovered[shard], open: dumpOf(r, v, d.view)}, err
 }
 
 // noSurvivor is an empty shard, in place of one of which nothing is left.

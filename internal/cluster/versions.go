@@ -180,6 +180,12 @@ func (c *Cluster) RaiseVersion(ctx context.Context) (Raise, error) {
 	return raise, nil
 }
 
+// RunsOlderThan reports whether some member that answers has a program without a version.
+func (c *Cluster) RunsOlderThan(ctx context.Context, v int) bool {
+	l := c.view.Load().layout
+	return l.required() < v && slices.ContainsFunc(c.survey(ctx, l, noBriefing).newestVersions(), func(newest int) bool { return newest < v })
+}
+
 // allWrite reports whether every member has a layout in which a version is active.
 func (c *Cluster) allWrite(ctx context.Context, v int) bool {
 	l := c.view.Load().layout

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -69,6 +70,23 @@ func TestANodesListActsAtFoundingAndIsOnlyCheckedLater(t *testing.T) {
 	require.ErrorIs(t, w.refusal(), orders.ErrLifted)
 	w.cfg.Exclusions = query.Exclusions{Orders: orders.List(first).Lines(orders.Place(time.Now().UnixMicro()))}
 	require.ErrorIs(t, w.refusal(), settings.ErrNotImported)
+}
+
+func TestALineThatIsDeletedAndAddedAgainIsNotTakenForDone(t *testing.T) {
+	for _, rest := range [][]string{nil, {"did:web:other.test"}} {
+		t.Run(fmt.Sprint(len(rest)), func(t *testing.T) {
+			w := newWorld(t, small(22, 3), quiet)
+			list := query.Exclusions{Untracked: []string{w.net.Repo(0).DID()}, Blocked: rest}
+			w.foundWith(list)
+			w.start(func(c *Config) { c.Exclusions.Untracked = nil })
+			w.start(func(c *Config) { c.Exclusions = list })
+			require.NoError(t, w.node.Track(t.Context(), list.Untracked))
+			w.start()
+			w.start(func(c *Config) { c.Exclusions.Untracked = nil })
+			w.cfg.Exclusions = list
+			require.ErrorIs(t, w.refusal(), orders.ErrLifted)
+		})
+	}
 }
 
 func TestAnInterruptedFoundingStillTakesItsList(t *testing.T) {

@@ -51,7 +51,7 @@ func TestAnImportUndoesNoLiftingFromBeforeOrdersHadPlaces(t *testing.T) {
 		return query.Exclusions{Orders: orders.List{Untracked: lifted}.Lines(at)}
 	}
 	for _, stale := range []query.Exclusions{{Untracked: lifted, Blocked: other}, {Erased: lifted}, dated(orders.Earliest)} {
-		require.ErrorIs(t, w.node.Exclude(ctx, stale), orders.ErrLifted, "%+v", stale)
+		require.ErrorIs(t, w.node.Exclude(ctx, stale), settings.ErrMayBeLifted, "%+v", stale)
 		require.Zero(t, w.excluded())
 	}
 	require.NoError(t, w.node.Exclude(ctx, query.Exclusions{Untracked: other}))

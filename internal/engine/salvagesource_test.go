@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -73,6 +75,47 @@ func TestAShardComesFromOneSourceAndItsOrdersFromAll(t *testing.T) {
 					w.converge(w.repos()[0], w.repos()[1], w.repos()[5])
 				}
 				require.NoError(t, w.node.Close())
+			}
+		})
+	}
+}
+
+// The later directory has lost a repo's state, and has orders of each kind that the earlier lacks.
+func TestASalvageOfSeveralDirectoriesHasTheOrdersOfAll(t *testing.T) {
+	for _, earlierIsWorse := range []bool{false, true} {
+		t.Run(fmt.Sprint(earlierIsWorse), func(t *testing.T) {
+			objects, ctx := new(membucket.Bucket), t.Context()
+			folder := &archive.Archive{Bucket: objects, Address: "s3://backups/mirror"}
+			w := newWorld(t, sized(31, 12, 5), quiet, oneShard, func(c *Config) { c.Backups.Open = objects.Open })
+			w.converge()
+			did := func(i int) []string { return []string{w.repos()[i].DID()} }
+			require.NoError(t, errors.Join(w.node.Hide(ctx, did(1)), w.node.Untrack(ctx, did(3)), w.node.Close()))
+			earlier, later := t.TempDir(), w.cfg.Dir
+			require.NoError(t, os.CopyFS(earlier, os.DirFS(later)))
+			w.start()
+			want := query.Exclusions{Erased: did(2), Untracked: did(3), BlockedHosts: []string{"https://spam.example"}}
+			require.NoError(t, errors.Join(w.node.Unhide(ctx, did(1)), w.node.Exclude(ctx, want), w.node.Close()))
+			spoil := func(dir string, keys ...string) {
+				db := w.openStore(dir)
+				for _, key := range keys {
+					require.NoError(t, db.Set([]byte("\x00\x00s"+key), bytes.Repeat([]byte{0xff}, 30), pebble.NoSync))
+				}
+				require.NoError(t, errors.Join(db.Flush(), db.Close()))
+			}
+			if spoil(later, did(0)[0]); earlierIsWorse {
+				spoil(earlier, did(0)[0], did(5)[0], did(7)[0])
+			}
+			file, _ := w.salvageDirs(later, earlier)
+			_, _, _, err := backup.StoreSalvage(ctx, folder, bytes.NewReader(file))
+			require.NoError(t, err)
+
+			for i, from := range []Config{{Restore: bytes.NewReader(file)}, {Restore: combination(t, false, file)}, {RestoreFrom: folder.Address}} {
+				from.Dir, from.CacheBytes, from.Logger, from.Backups, from.Exclusions.Erased = t.TempDir(), w.cfg.CacheBytes, w.cfg.Logger, w.cfg.Backups, []string{}
+				require.NoError(t, Restore(ctx, from))
+				first := w.stateIn(from.Dir, did(0)[0])
+				require.Equal(t, !earlierIsWorse, first.Loaded(), i)
+				w.start(func(c *Config) { c.Dir = from.Dir })
+				require.Equal(t, want, w.excluded(), i)
 			}
 		})
 	}

@@ -55,9 +55,9 @@ func (l List) WithoutPlaces() List {
 // ErrLifted refuses a list.
 var ErrLifted = errors.New("the list has orders that were lifted, and does not say that they were given again")
 
-// Lifted wraps it for some lines.
-func Lifted(lines []Order) error {
-	return fmt.Errorf("%w: %s. Delete those lines, or give each its later time in a column titled ordered_at", ErrLifted, Quote(lines))
+// AskAbout wraps a doubt about some lines.
+func AskAbout(doubt error, lines []Order) error {
+	return fmt.Errorf("%w: %s. Delete those lines, or give each the time at which you last ordered it, in a column titled ordered_at", doubt, Quote(lines))
 }
 
 // Quote gives the first few lines, for an error.
@@ -79,5 +79,5 @@ func (s Set) Check(lines []Order) error {
 	if len(lines) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w; the first was lifted at %s", Lifted(lines), s[lines[0].Key()].Place)
+	return fmt.Errorf("%w; the first was lifted at %s", AskAbout(ErrLifted, lines), s[lines[0].Key()].Place)
 }

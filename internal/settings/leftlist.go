@@ -82,6 +82,7 @@ func (s *Service) TakeLists(ctx context.Context) error {
 	} else if err := s.checkOwnList(ctx); err != nil {
 		return err
 	}
+	s.notePassed()
 	return errors.Join(s.remove(firstStartFile), s.remove(LeftListFile))
 }
 

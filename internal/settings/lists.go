@@ -52,38 +52,69 @@ func (s *Service) applyOwnList(ctx context.Context) error {
 	shards, readErr := s.read.CallAll(ctx, none{})
 	if err = errors.Join(err, readErr); err != nil {
 		return err
-	} else if taken && slices.ContainsFunc(shards, func(has shard.Settings) bool { return has.List != 0 }) {
+	} else if slices.ContainsFunc(shards, s.tookEarly) {
+		return nil
+	} else if early := slices.ContainsFunc(shards, func(has shard.Settings) bool { return has.List != 0 }); early && taken {
 		list = orders.List{Orders: slices.DeleteFunc(list.Orders, orders.Order.Undated)}
+	} else if early {
+		if list, err = s.cfg.CheckList(query.Exclusions(list)); err == nil {
+			err = s.CheckReturns(ctx, list.All())
+		}
+		if err != nil {
+			return fmt.Errorf("the list of exclusions: %w", err)
+		}
 	}
 	return s.cfg.MergeList(ctx, query.Exclusions(list))
 }
 
-// checkOwnList refuses a list with a line that was never carried out. One that has passed before needs no other node, whatever has been lifted since.
+// tookEarly reports whether a shard took the node's list in those days, when its dates counted for nothing. If they are new, the check refuses it.
+func (s *Service) tookEarly(has shard.Settings) bool {
+	plain, took := query.Exclusions(orders.List(s.cfg.Exclusions).WithoutPlaces()), store.TakenList(has.List)
+	return took == Taken(plain, "") || took == Taken(plain, s.cfg.Cluster.RestoredFrom())
+}
+
+// checkOwnList refuses a list with a line that was never carried out. One that has passed before passes again, whatever has been lifted since.
 func (s *Service) checkOwnList(ctx context.Context) error {
 	if s.cfg.Exclusions.Len() == 0 {
 		return nil
 	}
-	marks := s.takenMarks()
-	for shard := range s.cfg.Cluster.Shards() {
-		if known, err := s.local(shard).KnownOrders(marks[:1]); err == nil && len(known) > 0 {
-			return nil
+	mark, taken := s.takenMarks()[:1], false
+	if !s.isBack() {
+		if marked, err := s.isMarked(ctx, mark); marked || err != nil {
+			return err
+		}
+		found, err := s.wasTaken(ctx)
+		if taken = found || s.tookInFormat6(); err != nil {
+			return err
 		}
 	}
-	s.cfg.Logger.Info("checking the list of exclusions; nothing is served until every shard has answered", "entries", s.cfg.Exclusions.Len())
-	taken, err := s.wasTaken(ctx)
-	if err == nil && !taken {
-		if err = s.checkLines(ctx); errors.Is(err, ErrNotImported) { // A founder may be at it.
+	if !taken {
+		err := s.checkLines(ctx)
+		if errors.Is(err, ErrNotImported) { // A founder may be at it.
 			if err = s.cfg.WaitWhile(ctx, func() bool { found, _ := s.askNodes(ctx); return found.Taking }); err == nil {
 				err = s.checkLines(ctx)
 			}
 		}
+		if err != nil {
+			return fmt.Errorf("the list of exclusions: %w", err)
+		}
 	}
-	if err != nil {
-		return fmt.Errorf("the list of exclusions: %w", err)
-	} else if err := s.Merge(ctx, marks[:1]); err != nil {
+	if err := s.Merge(ctx, mark); err != nil {
 		return err
 	}
 	return s.Spread(ctx, nil)
+}
+
+// isMarked needs no other node for a restart, and only the first shard for a node that is empty.
+func (s *Service) isMarked(ctx context.Context, mark []orders.Order) (bool, error) {
+	for shard := range s.cfg.Cluster.Shards() {
+		if known, err := s.local(shard).KnownOrders(mark); err == nil && len(known) > 0 {
+			return true, nil
+		}
+	}
+	s.cfg.Logger.Info("checking the list of exclusions; nothing is served until the shards have answered", "entries", s.cfg.Exclusions.Len())
+	known, err := s.Known(ctx, mark)
+	return len(known) > 0, err
 }
 
 func (s *Service) checkLines(ctx context.Context) error {
@@ -96,7 +127,7 @@ func (s *Service) checkLines(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if err := known.Check(lines); err != nil {
-		return fmt.Errorf("%w, and then run `atmirror exclusions import FILE`", err)
+		return fmt.Errorf("%w. A line that you date, or add, needs `atmirror exclusions import FILE` too", err)
 	}
 	missing := slices.DeleteFunc(known.News(lines), func(o orders.Order) bool { return known[o.Key()].Status == o.Status })
 	if len(missing) > 0 {

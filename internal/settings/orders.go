@@ -2,6 +2,7 @@ package settings
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -66,18 +67,20 @@ func (s *Service) askHomes(ctx context.Context, call *rpc.Method[[]orders.Order,
 	return slices.Concat(found...), err
 }
 
-// CheckReturns refuses undated lines that would purge an account which has been out before, and was let back in at an unknown time.
+// ErrMayBeLifted refuses a list.
+var ErrMayBeLifted = errors.New("the list has lines with no time, and the mirror cannot tell whether you have lifted those orders")
+
+// CheckReturns refuses undated lines whose orders may have been lifted without a trace.
 func (s *Service) CheckReturns(ctx context.Context, lines []orders.Order) error {
-	if s.cfg.Cluster.ActiveVersion() < version.Seventh {
+	undated := slices.DeleteFunc(slices.Clone(lines), func(o orders.Order) bool { return !o.Undated() })
+	if len(undated) == 0 || s.cfg.Cluster.RunsOlderThan(ctx, version.Seventh) { // Such a node could not answer.
 		return nil
 	}
-	returned, err := s.askHomes(ctx, s.cfg.Returned, slices.DeleteFunc(slices.Clone(lines), func(o orders.Order) bool {
-		return !o.Undated() || o.Status != orders.Erased && o.Status != orders.Untracked
-	}))
+	returned, err := s.askHomes(ctx, s.cfg.Returned, undated)
 	if err != nil || len(returned) == 0 {
 		return err
 	}
-	return fmt.Errorf("%w: %w", query.ErrInvalid, orders.Lifted(returned))
+	return fmt.Errorf("%w: %w", query.ErrInvalid, orders.AskAbout(ErrMayBeLifted, returned))
 }
 
 // Merge carries out those of some orders that are later than the mirror's own. Those about hosts have yet to be spread.

@@ -81,24 +81,41 @@ func (v View) LacksTracks() (bool, error) {
 	return orders.SetOf(known).IsOn(orders.LostTracks), err
 }
 
-// Returned picks the orders about accounts that were gone and have come back, with no row that says who let them in.
+// Returned picks the exclusions that may have been lifted before that left a row.
 func (v View) Returned(list []orders.Order) (returned []orders.Order, _ error) {
+	h, err := v.Header()
+	if err != nil {
+		return nil, err
+	}
 	for _, o := range list {
-		var loads []Load
-		last, err := v.Order(orders.Key{Topic: orders.Tracking, Name: o.Name})
-		state, stateErr := v.State(o.Name)
-		if err = errors.Join(err, stateErr); err == nil && state.InLog.Load != 0 {
-			loads, err = v.Loads(ChangeLog{}, state.InLog.Load-1, state.InLog.Load, 1)
-		}
-		if err != nil {
+		if may, err := v.mayBeLifted(o, h.Excluded != 0); err != nil {
 			return nil, err
-		}
-		wasOut := actor.IsRemoval(state.InLog.Reason) || len(loads) > 0 && loads[0].Returned
-		if wasOut && !state.Removed() && !last.Status.Lifts() {
+		} else if may {
 			returned = append(returned, o)
 		}
 	}
 	return returned, nil
+}
+
+// mayBeLifted knows of a purge and a second load. But a list kept accounts from ever being loaded, so in a shard that took one in those days, any may be.
+func (v View) mayBeLifted(o orders.Order, tookList bool) (bool, error) {
+	last, err := v.Order(o.Key())
+	if err != nil || last.Status != "" && last.Status != orders.Added {
+		return false, err
+	} else if o.Key().Topic == orders.HostHiding {
+		return tookList, nil
+	}
+	state, err := v.State(o.Name)
+	if err != nil || state.Rev == 0 || state.Removed() {
+		return false, err
+	} else if o.Status == orders.Blocked {
+		return tookList, nil
+	}
+	var loads []Load
+	if last, err = v.Order(orders.Key{Topic: orders.Tracking, Name: o.Name}); err == nil && state.InLog.Load != 0 {
+		loads, err = v.Loads(ChangeLog{}, state.InLog.Load-1, state.InLog.Load, 1)
+	}
+	return !last.Status.Lifts() && (tookList || actor.IsRemoval(state.InLog.Reason) || len(loads) > 0 && loads[0].Returned), err
 }
 
 // OrderRows returns up to n of the orders that have rows, after a key.

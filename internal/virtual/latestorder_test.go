@@ -249,7 +249,7 @@ func (a *archived) copyUploads() (repeat func()) {
 	}
 }
 
-var orderStories = []func(*archived){firstShardGoesBack, scheduleAfterARestore, ordersWhileTheStoreIsDown, manyUploads, backupDuringAnErasure}
+var orderStories = []func(*archived){firstShardGoesBack, scheduleAfterARestore, ordersWhileTheStoreIsDown, manyUploads, backupDuringAnErasure, joinWhileAShardIsDown}
 
 func TestTheLatestOrderHolds(t *testing.T) { playSeeds(t, "TestOrderStoriesChild", len(orderStories)) }
 
@@ -279,6 +279,16 @@ func firstShardGoesBack(a *archived) {
 	goBack(a.holderOf(0))
 	require.False(a.t, a.isServed(healthy[1]))
 	require.Equal(a.t, query.Exclusions{BlockedHosts: []string{info.Host}}, a.exclusions())
+}
+
+func joinWhileAShardIsDown(a *archived) {
+	a.cfg.Replicas, a.cfg.Shards, a.cfg.Exclusions = 1, 3, query.Exclusions{Erased: a.did(0)}
+	a.found("")
+	a.kill(a.holderOf(1))
+	var cancel context.CancelFunc
+	a.ctx, cancel = context.WithTimeout(a.ctx, time.Minute)
+	defer cancel()
+	a.boot(len(a.configs))
 }
 
 // excludeFour gives one order of each kind, and returns their liftings.
