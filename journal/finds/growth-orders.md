@@ -19,7 +19,8 @@ All are fixed. While a node of the fifth release still runs, an import has no su
 
 ## Open: an early `unhide` in a mirror that took no list
 
-An import of an undated line hides that account again, which deletes nothing. The state has no trace of a hiding that has ended, and the change log soon loses its own. So the mirror would have to ask about every such line.
+An import of an undated line hides that account again, which deletes nothing. The state has no trace of a hiding that has ended, and the change log soon loses its own. The same goes for an account that was let back in before its first load or its purge, which such a line purges.
+So the mirror would have to ask about every such line.
 
 | Ask in | Why not |
 |---|---|
