@@ -22,6 +22,7 @@ const (
 // flow tells a relay that has fallen silent from one that is often quiet.
 type flow struct {
 	seq       atp.Seq
+	newest    atp.Seq   // of the last new event, up to which a node that has restarted reads again
 	heard     time.Time // when it last had a new event
 	connected time.Time
 	samples   int // that found new events, up to flowMemory
@@ -34,8 +35,11 @@ func (f flow) after(s firehose.Status, now time.Time) flow {
 		f.connected = now
 	}
 	switch {
-	case f.heard.IsZero():
-	case s.Seq == f.seq, s.Seq == 0: // Each new connection repeats the frame at its cursor, so frames prove nothing.
+	case s.Seq == 0:
+		return f
+	case f.seq == 0: // A start finds the relay's last event, however old.
+	case s.Seq <= f.seq, s.Seq == f.newest: // Each new connection repeats the frame at its cursor, so frames prove nothing.
+		f.seq = s.Seq
 		return f
 	default:
 		gap := now.Sub(f.heard)
@@ -45,7 +49,7 @@ func (f flow) after(s firehose.Status, now time.Time) flow {
 		f.samples = min(f.samples+1, flowMemory)
 		f.usualGap += (gap - f.usualGap) / time.Duration(f.samples)
 	}
-	f.seq, f.heard = s.Seq, now
+	f.seq, f.newest, f.heard = s.Seq, s.Seq, now
 	return f
 }
 
