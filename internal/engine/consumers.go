@@ -22,6 +22,7 @@ type consumerCalls struct {
 	openConsumer     *rpc.Method[changelog.Opening, changelog.Opened]
 	grant            *rpc.Method[grantRequest, uint64]
 	ack              *rpc.Method[[]changelog.Acked, none]
+	handleChecks     *rpc.Method[changelog.HandleChecks, none]
 	resume           *rpc.Method[string, none]
 	notePossibleLoss *rpc.Method[uint64, none]
 	dropConsumer     *rpc.Method[dropRequest, none]
@@ -87,6 +88,9 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 			}
 			return none{}, nil
 		}),
+		handleChecks: onConsumers(n, "consumer.checks", func(u update, cs consumers, h changelog.HandleChecks) (none, error) {
+			return none{}, cs.PutHandleChecks(u, h)
+		}),
 		resume: onConsumers(n, "consumer.resume", func(u update, cs consumers, name string) (none, error) {
 			if err := cs.CheckResume(u.Header.Changes, name); err != nil {
 				return none{}, fmt.Errorf("%w order: %w", ErrInvalid, err)
@@ -142,6 +146,12 @@ func (n *Node) Grant(ctx context.Context, shard int, name string, upTo uint32) (
 // Ack records consumers' positions in one shard.
 func (n *Node) Ack(ctx context.Context, shard int, acks []changelog.Acked) error {
 	_, err := n.calls.ack.Call(ctx, shard, acks)
+	return err
+}
+
+// PutHandleChecks changes the checks that a consumer is owed in one shard. It needs version.Seventh.
+func (n *Node) PutHandleChecks(ctx context.Context, shard int, h changelog.HandleChecks) error {
+	_, err := n.calls.handleChecks.Call(ctx, shard, h)
 	return err
 }
 

@@ -150,9 +150,11 @@ type Mark struct {
 	Branch uint32
 }
 
+// branched is above every load number.
+const branched = 1 << 31
+
 // marksOf is the prefix of a load's marks.
 func (s Shard) marksOf(consumer, branch, load uint32) kv.Key {
-	const branched = 1 << 31 // above every load number
 	if branch == 0 {
 		return s.Key(kv.TagMark).U32(consumer).U32(load)
 	}

@@ -32,9 +32,8 @@ func holdTime(ackTimeout, logAge time.Duration) time.Duration {
 	return min(hold, cmp.Or(logAge/4, hold))
 }
 
-// A key is a hash of a DID, and of a record's path or one of these.
+// A key is a hash of a DID, and of a record's path or one of these. That of an identity event is empty.
 var (
-	identityPath = []byte(nil)
 	anyPath      = []byte("any")     // holds the account's deletion
 	deletionPath = []byte("deleted") // holds all that follows it
 
@@ -45,7 +44,7 @@ func holdKey(did string, path []byte) uint64 {
 	return maphash.String(keySeed, did)*31 + maphash.Bytes(keySeed, path)
 }
 
-// eventPath returns an event's collection and rkey, or else identityPath. Quotes in other fields are escaped.
+// eventPath returns an event's collection and rkey, if it has any. Quotes in other fields are escaped.
 func eventPath(frame []byte) []byte {
 	_, rest, _ := bytes.Cut(frame, []byte(`","collection":`))
 	path, _, _ := bytes.Cut(rest, []byte(`,"action":"`))
@@ -111,6 +110,11 @@ func (h *holds) stop(r *run) bool {
 	return r.deletion && (h.unknown != nil || h.has(r.did, anyPath))
 }
 
+// foretold reports whether a copy of a deletion has gone ahead, perhaps from an earlier queue.
+func (h *holds) foretold(r *run) bool {
+	return r.foretold || h.byKey[holdKey(r.did, deletionPath)].order == r.order-1
+}
+
 // wentOut reports whether a copy of a run may be with a client already.
 func (h *holds) wentOut(r *run) bool {
 	for held := range h.of(r) {
@@ -162,7 +166,7 @@ func (q *queue) holdLocked(r *run, events ...[]byte) {
 func (q *queue) foretellLocked(r *run) *run {
 	r.foretold = true
 	early := *r
-	early.events = slices.Clone(r.events)
+	early.events, early.order = slices.Clone(r.events), r.order-1 // The last copy waits for its hold, and so begins no other.
 	q.insertLocked(&early)
 	return &early
 }

@@ -55,6 +55,7 @@ func (r *rig) after(d time.Duration) (got []string) {
 }
 
 func (r *rig) saved() []uint64 {
+	r.queue.saveOwed(r.t.Context(), 0, &r.stored)
 	saved, _ := r.queue.sweep(time.Time{})
 	return saved
 }
@@ -152,6 +153,25 @@ func TestAnAccountsDeletionComesAgainAfterEveryHoldAndBeforeItsReturn(t *testing
 		require.Equal(t, []string{"create a", "deleted"}, r.after(0))
 		require.Equal(t, []string{"deleted", "active", "create back"}, r.after(r.queue.holdFor))
 	})
+}
+
+func TestAReturnWaitsOneHoldAfterAMove(t *testing.T) {
+	for _, rereads := range []bool{false, true} {
+		r := newRig(t, 1)
+		r.append(0, app.Change{Kind: app.Purge, DID: alice, Since: 2, Rev: 2, Status: "deleted"})
+		r.commit("create a")
+		r.move([]uint64{0})
+		r.now = r.now.Add(2 * time.Second)
+		require.Equal(t, []string{"deleted"}, r.after(0))
+		var got []string
+		for range r.queue.holdFor / time.Second {
+			if rereads {
+				r.reread()
+			}
+			got = append(got, r.after(time.Second)...)
+		}
+		require.Equal(t, []string{"deleted", "create a"}, got)
+	}
 }
 
 func TestADeletionThatWentOutTwiceHoldsItsWholeRepo(t *testing.T) {

@@ -91,6 +91,8 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 	for shard := range h.places {
 		reader := feed.Read(sub, func(_ int, items []changelog.Item) ([]changelog.Item, error) { return items, nil }, shard)
 		r := &renderer{shard: shard, shards: len(h.places), filter: s.cfg.Collections, handles: s.handles, shift: s.node.SlotShift()}
+		second := *r
+		filling.Go(func() { h.queue.keepOwed(h.ctx, second, shardChecks{s, h, shard}) })
 		filling.Go(func() { h.stop(s.fill(h, reader, r, h.inherited[shard])) })
 		filling.Go(func() { s.audit(h, shard) })
 	}

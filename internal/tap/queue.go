@@ -44,11 +44,12 @@ type run struct {
 	group    uint64 // runs with the same group may be in flight together
 	urgent   bool   // it goes before backfill
 	identity bool
-	status   bool  // It tells the account's status, on which the repo's later events may depend.
-	deletion bool  // of the account
-	passed   bool  // Later events of its repo may have gone ahead.
-	foretold bool  // A copy has gone ahead of its hold.
-	replaces point // is that of an unsent event whose news it brings, if any
+	status   bool   // It tells the account's status, on which the repo's later events may depend.
+	deletion bool   // of the account
+	passed   bool   // Later events of its repo may have gone ahead.
+	foretold bool   // A copy has gone ahead of its hold.
+	settles  uint64 // the slot of the stored check that its ack ends, or 0
+	replaces point  // is that of an unsent event whose news it brings, if any
 
 	events [][]byte // frames; nil once acked, or if filtered out
 	left   int      // how many are not nil
@@ -108,6 +109,7 @@ type window struct {
 	ready, held int    // bytes
 	room        sync.Cond
 
+	owed    owed
 	holds   holds
 	stopped map[string]*repoQueue // those with a run that waits for a hold
 
@@ -146,6 +148,7 @@ func newQueue(shards int) *queue {
 	q.holdFor = holdTime(defaultAckTimeout, 0)
 	for shard := range shards {
 		q.windows[shard].room.L, q.windows[shard].stopped = &q.mu, map[string]*repoQueue{}
+		q.windows[shard].owed = owed{unsaved: map[uint64]*unsavedCheck{}, missing: true}
 	}
 	return q
 }
@@ -240,7 +243,9 @@ func (q *queue) enterLocked(r *run) {
 
 // leaveLocked finishes a run.
 func (q *queue) leaveLocked(r *run) {
-	q.setLocked(r, done)
+	if q.setLocked(r, done); r.settles != 0 {
+		q.windows[r.shard].owed.settle(r.settles)
+	}
 	l := q.repoQueues[r.did]
 	l.open--
 	q.releaseLocked(r.did, l)
@@ -253,7 +258,7 @@ func (q *queue) releaseLocked(did string, l *repoQueue) {
 		if r := l.waiting[0]; !w.holds.stop(r) {
 			l.group, l.open = r.group, l.open+1
 			q.setLocked(pop(&l.waiting), ready)
-		} else if w.stopped[did] = l; r.deletion && !r.foretold && len(l.aside) == 0 {
+		} else if w.stopped[did] = l; r.deletion && !w.holds.foretold(r) && len(l.aside) == 0 {
 			l.group, l.open = 0, l.open+1
 			q.setLocked(q.foretellLocked(r), ready)
 		} else if r.status || len(r.events) > 1 {
@@ -417,7 +422,7 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 			w.room.Signal()
 		}
 		q.due = q.due || q.deferredDueLocked(w)
-		acked = append(acked, min(held, w.end, cmp.Or(w.shedFrom, w.end)))
+		acked = append(acked, min(held, w.owed.resume(), w.end, cmp.Or(w.shedFrom, w.end)))
 		for _, r := range w.runs {
 			acked[shard] = min(acked[shard], r.resume)
 		}

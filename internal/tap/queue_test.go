@@ -22,6 +22,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/handles"
+	"github.com/larkfeed/atmirror/internal/store"
 )
 
 const alice = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"
@@ -50,6 +51,7 @@ type rig struct {
 	renderers []*renderer
 	handled   map[int]*handled // by the queue before, if it stopped for shed events
 	claims    []*uncheckedHandle
+	stored    storedChecks
 	client    *client
 	now       time.Time
 }
@@ -57,6 +59,7 @@ type rig struct {
 func newRig(t testing.TB, shards int, filter ...string) *rig {
 	r := &rig{t: t, logs: make([][]changelog.Item, shards), ends: make([]uint64, shards), filter: filter, handles: newChecker(handles.Config{})}
 	r.shard, r.logged = changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{}), changelog.Position{Log: 1, Slot: 1}
+	r.stored = storedChecks{map[uint64]store.HandleCheck{}, map[string]string{}, func() bool { return false }}
 	r.restart(make([]uint64, shards))
 	return r
 }

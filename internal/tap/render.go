@@ -88,15 +88,8 @@ func (r *renderer) render(items []changelog.Item) (out page, err error) {
 // and the handle follows.
 func (r *renderer) identity(out *page, part *changelog.Part, base uint64) {
 	event := func(slot uint64, handle string) *run {
-		b := append(r.open(base+slot), `,"type":"identity","identity":{"did":`...)
-		b = append(feed.AppendString(b, part.DID), `,"handle":`...)
-		b = append(feed.AppendString(b, handle), `,"is_active":`...)
-		b = append(strconv.AppendBool(b, part.Active), `,"status":"`...)
-		r.close(append(append(b, status(part)...), `"}}`...))
-		run := r.take(part, base+slot, r.change, part.Kind != app.Snapshot)
-		run.identity, run.status, run.deletion = true, part.Kind != app.Identity, status(part) == "deleted"
-		out.runs = append(out.runs, run)
-		return run
+		out.runs = append(out.runs, r.identityEvent(part, base+slot, handle))
+		return out.runs[len(out.runs)-1]
 	}
 	handle, checkable := r.handles.Normal(part.Handle)
 	wasVerified := r.handles.Recall(part.DID, part.Handle)
@@ -111,7 +104,7 @@ func (r *renderer) identity(out *page, part *changelog.Part, base uint64) {
 		event(slotUnverified, handles.None)
 	default:
 		unverified := event(slotUnverified, handles.None)
-		c := &uncheckedHandle{did: part.DID, wasVerified: wasVerified, handle: handle, verified: event(slotVerified, handle)}
+		c := &uncheckedHandle{did: part.DID, wasVerified: wasVerified, handle: handle, slot: base + slotVerified, verified: event(slotVerified, handle)}
 		c.verified.state, c.verified.group, c.verified.status = undecided, base+slotVerified, false
 		c.verified.order++
 		if part.Kind == app.Identity { // It has no other news, so the app keeps its handle meanwhile.
@@ -120,6 +113,17 @@ func (r *renderer) identity(out *page, part *changelog.Part, base uint64) {
 		}
 		out.claims = append(out.claims, c)
 	}
+}
+
+func (r *renderer) identityEvent(part *changelog.Part, slot uint64, handle string) *run {
+	b := append(r.open(slot), `,"type":"identity","identity":{"did":`...)
+	b = append(feed.AppendString(b, part.DID), `,"handle":`...)
+	b = append(feed.AppendString(b, handle), `,"is_active":`...)
+	b = append(strconv.AppendBool(b, part.Active), `,"status":"`...)
+	r.close(append(append(b, status(part)...), `"}}`...))
+	run := r.take(part, slot, r.change, part.Kind != app.Snapshot)
+	run.identity, run.status, run.deletion = true, part.Kind != app.Identity, status(part) == "deleted"
+	return run
 }
 
 // status keeps to the five values that the client accepts.

@@ -46,6 +46,7 @@ type Service struct {
 	events  *rpc.Stream[uint64]
 	ack     *rpc.Method[ackRequest, ackReply]
 	look    *rpc.Method[struct{}, shardState]
+	owed    *rpc.Method[uint64, []owedCheck]
 
 	starting syncx.LongMutex
 	closed   bool
@@ -69,6 +70,7 @@ func (s *Service) Register(node *engine.Node, lookups handles.Config) {
 	s.events = rpc.RegisterStream(node.Cluster().Calls(), "tap.events", rpc.Leader, s.serveEvents)
 	s.ack = rpc.Register(node.Cluster().Calls(), "tap.ack", rpc.Leader, s.serveAcks)
 	s.look = query.OnReplica(node.Views(), "tap.look", readShardState)
+	s.owed = query.OnReplica(node.Views(), "tap.owed", readOwed)
 	node.Erasures().Await(s.holdsErased)
 }
 

@@ -5,10 +5,12 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/changelog"
 )
 
 // A handle that has no verdict yet holds its shard's saved position, so that the next hub checks it too. That cannot last, since
-// many servers never answer. So in the end it is set loose: it leaves the window, and its event enters again with the verdict.
+// many servers never answer. So in the end it is set loose: it leaves the window for the store (owed.go), and its event enters again with the verdict.
 
 const (
 	// A check without an answer is repeated after a quarter of the time that it has been failing, within these bounds.
@@ -29,7 +31,8 @@ type uncheckedHandle struct {
 	verified, unverified *run
 	wasVerified          bool // at its last check
 	unchanged            bool // The app has this handle's last verdict.
-	loose                bool
+	loose, stored        bool
+	slot                 uint64 // of the verified event
 	since, failingSince  time.Time
 }
 
@@ -66,11 +69,8 @@ func (q *queue) beginCheckLocked(c *uncheckedHandle) {
 		delete(q.waited, c.did)
 	}
 	if q.checking[c.did] = c; len(q.checking) > most {
-		if c.unchanged {
-			q.decideLocked(c.did, nil)
-		} else {
-			q.decideLocked(c.did, c.unverified)
-		}
+		q.loosenLocked(c)
+		q.evictLocked(c)
 		return
 	} else if q.windows[c.run().shard].held > q.windowBytes/2 && c.unverified == nil {
 		q.loosenLocked(c) // No record may wait for it.
@@ -125,8 +125,13 @@ func (q *queue) recheck(c *uncheckedHandle) {
 	}
 	c.failingSince = cmp.Or(c.failingSince, q.now())
 	failing := q.now().Sub(c.failingSince)
-	if c.loose && (failing > recheckFor || failing > latestRecheck && len(q.checking) > mostUnchecked/2) {
+	switch crowded := failing > latestRecheck && len(q.checking) > mostUnchecked/2; {
+	case !c.loose:
+	case failing > recheckFor, crowded && q.now().Sub(changelog.TimeOf(c.run().at)) > owedFor:
 		q.decideLocked(c.did, nil)
+		return
+	case crowded:
+		q.evictLocked(c)
 		return
 	}
 	second := q.now().Add(min(max(failing/4, soonestRecheck), latestRecheck)).Unix() + 1
@@ -151,7 +156,11 @@ func (q *queue) decideLocked(did string, chosen *run) {
 	if c == nil {
 		return
 	}
-	delete(q.checking, did)
+	if delete(q.checking, did); c.stored && chosen != nil {
+		chosen.settles = c.slot
+	} else if c.stored {
+		q.windows[c.run().shard].owed.settle(c.slot)
+	}
 	for _, r := range []*run{c.verified, c.unverified} {
 		switch {
 		case r == nil:
@@ -169,7 +178,7 @@ func (q *queue) decideLocked(did string, chosen *run) {
 
 // loosenLocked takes a check out of the window. If the app has been told nothing yet, it gets the handle's last verdict.
 func (q *queue) loosenLocked(c *uncheckedHandle) {
-	meanwhile, later := &c.unverified, &c.verified
+	meanwhile, later, resume := &c.unverified, &c.verified, c.run().resume
 	if c.wasVerified && c.unverified != nil {
 		meanwhile, later = later, meanwhile
 	}
@@ -187,6 +196,7 @@ func (q *queue) loosenLocked(c *uncheckedHandle) {
 		}
 	}
 	c.loose = true
+	q.oweLocked(c, resume)
 }
 
 // returnLocked enters a run that is not in its window.
@@ -221,6 +231,13 @@ func (q *queue) inheritChecks(from *queue) {
 			q.checking[did] = c
 		} else {
 			q.waited[did], *c = uncheckedHandle{handle: c.handle, since: c.since}, uncheckedHandle{}
+		}
+	}
+	for shard := range from.windows {
+		for slot, c := range from.windows[shard].owed.unsaved {
+			if q.windows[shard].owed.unsaved[slot] = c; c.DID != "" {
+				c.resume = 0 // Its slot may not be this queue's.
+			}
 		}
 	}
 	q.checks, q.postponed, from.checking = from.checks, from.postponed, nil

@@ -80,7 +80,7 @@ func TestAHandleWithoutAnAnswerKeepsItsLastVerdictAndDoesNotHoldTheLog(t *testin
 		r.now = r.now.Add(checkPatience)
 		r.queue.sweep(time.Time{})
 		require.Equal(t, want[0], r.drain()[0].Identity.Handle)
-		saved, _ := r.queue.sweep(time.Time{})
+		saved := r.saved()
 		require.Equal(t, r.ends, saved)
 
 		stopped, c := r.queue, r.claims[1]
@@ -114,7 +114,7 @@ func TestAnUnchangedHandleWithoutAnAnswerIsNotCalledInvalid(t *testing.T) {
 			require.Equal(t, handles.None, r.drain()[0].Identity.Handle)
 		}
 		require.Empty(t, r.drain())
-		saved, _ := r.queue.sweep(time.Time{})
+		saved := r.saved()
 		require.Equal(t, r.ends, saved)
 		r.queue.decide(r.claims[len(r.claims)-1], true)
 		require.Equal(t, handle, r.drain()[0].Identity.Handle)
@@ -131,7 +131,7 @@ func TestARunOfErasuresDoesNotProlongAHandlesHoldOnTheLog(t *testing.T) {
 		r.now = r.now.Add(checkPatience / 3)
 		r.queue.sweep(time.Time{})
 		r.drain()
-		saved, _ = r.queue.sweep(time.Time{})
+		saved = r.saved()
 		stopped := r.queue
 		r.restart(saved)
 		r.queue.inheritChecks(stopped)
@@ -153,7 +153,7 @@ func TestTheNextHubKnowsThatAHandleWhichWasAnnouncedTwiceIsNew(t *testing.T) {
 	r.append(0, app.Change{Kind: app.Identity, DID: "did:web:other.test"})
 	require.Len(t, r.drain(), 2)
 
-	saved, _ := r.queue.sweep(time.Time{})
+	saved := r.saved()
 	handled := r.queue.handled(0)
 	r.restart(saved)
 	r.handled[0] = handled
@@ -163,6 +163,6 @@ func TestTheNextHubKnowsThatAHandleWhichWasAnnouncedTwiceIsNew(t *testing.T) {
 	told := r.drain()
 	require.Len(t, told, 1)
 	require.Equal(t, "handle.invalid", told[0].Identity.Handle)
-	saved, _ = r.queue.sweep(time.Time{})
+	saved = r.saved()
 	require.Equal(t, r.ends, saved)
 }

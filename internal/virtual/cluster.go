@@ -83,6 +83,8 @@ type cluster struct {
 	chosen  []string // the DIDs to mirror, or none for the whole network
 	signal  string   // a collection that chooses repos
 	webhook string
+	// handleOwner, if set, answers the lookups of handles.
+	handleOwner func(handle string) string
 	mends   []func() // of the partitions
 }
 
