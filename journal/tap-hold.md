@@ -24,6 +24,7 @@ It runs from when that copy has been written to its client, since a slow client'
 - The record's next event steps aside, and the repo's other records pass it. So revisions can arrive out of order within a repo, but never within a record.
 - An account's deletion waits for all holds of its repo. After a move it always waits, since the log may no longer show what the last hub sent of that account.
   That alone made an erasure reach the app a minute late, which the case `outlets-4` caught. So a copy of the deletion goes ahead.
+  After a move that copy is held itself. The last copy then began a second hold, and an account's return waited for both. Now it waits for the first copy's hold, and begins none.
 - A status, or a piece of a repair, that must wait holds up its repo. Records must not pass an account's return, and splitting a piece was not worth the code.
 - The saved position stays before a held event. That is all that the next hub needs, and nothing new is stored or sent. Backups, recoveries and upgrades see only an older ack.
 - A hub that only reads again, as after an erasure, takes the holds over with their times. Beginning them anew would let a row of erasures starve a delete.

@@ -10,11 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/handles"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // storedChecks is an [owedStore] in memory.
@@ -49,6 +51,23 @@ func (s *storedChecks) list(_ context.Context, from uint64) (page []owedCheck, _
 		}
 	}
 	return page, nil
+}
+
+func TestALateVerdictIsHeldAfterAMove(t *testing.T) {
+	r := newRig(t, 1)
+	r.stored.handles[alice] = "a.example.com"
+	r.append(0, app.Change{Kind: app.Snapshot, DID: alice, Rev: 1, Handle: "a.example.com"})
+	require.Equal(t, []string{"active"}, r.after(0))
+	require.Empty(t, r.after(checkPatience))
+	saved := r.saved()
+	r.queue.decide(r.claims[0], true)
+	require.Len(t, r.take(new(client)), 1)
+
+	r.move(saved)
+	r.append(0, app.Change{Kind: app.Status, DID: alice, Since: 1, Rev: 1, Handle: "a.example.com", Status: "takendown"})
+	r.after(0)
+	last := r.after(r.queue.holdFor)
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, []string{"takendown"}, last) })
 }
 
 // Memory has room for a fifth of the checks. Sites are silent for hours, and some for good, while handles change, accounts are hidden and hubs stop.

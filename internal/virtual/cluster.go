@@ -85,7 +85,7 @@ type cluster struct {
 	webhook string
 	// handleOwner, if set, answers the lookups of handles.
 	handleOwner func(handle string) string
-	mends   []func() // of the partitions
+	mends       []func() // of the partitions
 }
 
 func httpAddress(index int) string { return fmt.Sprintf("127.250.0.%d:2480", index+1) }

@@ -6,6 +6,7 @@
 
 **Not chosen.** Stopping the consumers of every such directory needs no evidence, but stops everyone who upgrades, and makes the mirror refuse new names for good.
 
-**Left.** A copy that keeps no times, such as `cp -r` makes.
+**Left.** A copy that keeps no times, such as `cp -r` makes. One sign remains untried: its directory is born after the last position in its logs.
+A clock that was set back gives the same sign, and so does every test that unpacks a release's data.
 
 **Test.** `TestACopyOfAnEarlierReleasesDirectoryStopsConsumersWithoutACursor`.

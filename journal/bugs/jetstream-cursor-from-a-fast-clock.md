@@ -19,5 +19,7 @@ Steps of 40 would let only 25,000 events rise within a second, and a shard witho
 A cursor of 886c3343's has arbitrary digits, so a mirror that has had a loss may warn it once without need.
 
 **Left.** The second protocol. Its `seq` counts 16,384 events a second, which a burst uses up, so it has no bits to spare.
+Above them, 32 bits of seconds and 4 of borrowing reach 10^15, from where a cursor is a time. A tag must also never make a `seq` fall, or the client drops the event.
+Jumping a day ahead at each loss would pass any fast clock, but needs a stored count of losses, and still could not tell a `seq` of a clock that was a day ahead. It was not built.
 
 **Tests.** `TestACursorFromALostLeaderWhoseClockWasAheadIsToldOfTheLoss`, `TestACursorFromWellAfterALossIsNotWarned`.
