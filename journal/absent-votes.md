@@ -1,5 +1,7 @@
 # An absent node loses its votes after 10 s
 
+The rule below has been replaced by [sealed starts](sealed-starts.md).
+
 **Problem.** A restarted replica must hear every other voter ([old-disks.md](old-disks.md)). With one node gone, a plain restart of a second stopped their shards until `trust-disk`, which also stops Tap.
 A fault review saw 26 shards of 64 stay down past `--dead-after`: a group without a leader cannot demote anyone. In a zone's outage of hours, some node is bound to restart.
 
