@@ -28,7 +28,10 @@ A disk is current if it holds the end of its run, and no later run has taken par
 | That, with the machine's id | A reboot | The same, and containers have no such id. |
 | **A `tmpfs` outside the data directory** | A crash or a stop | Chosen. A reboot loses it, even a clean one. |
 
-So no copy of a disk has a seal, and the story in the first row loses nothing (`TestACopyAndAnOldDiskLoseAWriteOnlyIfTheSealGoesBackWithTheDisk`). It costs one 8-byte write to memory for each sync of the log.
+So no copy of a disk has a seal, and the story in the first row loses nothing (`TestACopyAndAnOldDiskLoseAWriteOnlyIfTheSealGoesBackWithTheDisk`). It costs one write and one rename in memory for each sync of the log.
+
+I had taken a `tmpfs` to be out of a backup's reach. An independent test copied both directories of a running node, put both back, and lost 24 of 24 confirmed orders. Backups of a pod do just that.
+So the file now holds its inode's identity. That alone would not do, since `cp` writes over a file and keeps its inode. The file's change time would show it, but cannot be stored in the same write. So each write also renames the file.
 
 The seal counts syncs, and the ranks of the peers that are pinned on disk. Without the second count, an idle node's copy could pass although it had forgotten a peer's clone.
 The run is pinned on its own disk before the log is opened. Otherwise an old copy that had been opened once on another machine would have as many syncs as the seal.

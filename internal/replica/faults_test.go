@@ -191,6 +191,15 @@ func (tr *trial) voters(s Status) []*machine {
 	return slices.DeleteFunc(tr.all(), func(m *machine) bool { return m.up() == nil || !slices.Contains(s.Voters, m.up().ID()) })
 }
 
+func (tr *trial) highestRun(node uint64) (highest Incarnation) {
+	for _, m := range tr.all() {
+		if n := m.up(); n != nil && highest.Before(n.Incarnation(node)) {
+			highest = n.Incarnation(node)
+		}
+	}
+	return highest
+}
+
 func (tr *trial) rollBack(m *machine) {
 	crash(killed, m)
 	m.fs = tr.copies[m].CrashClone(vfs.CrashCloneCfg{})
@@ -367,7 +376,7 @@ var faults = []struct {
 		group := tr.group()
 		leader, _ := tr.leader(group)
 		rest := others(tr.voters(leader.status(group)), leader)
-		m := rest[0]
+		m, id := rest[0], rest[0].up().ID()
 		for _, stale := range rest[1 : 1+tr.replicas/2] {
 			tr.isolate(stale)
 		}
@@ -382,8 +391,17 @@ var faults = []struct {
 			tr.isolate(witness)
 		}
 		m.fs, m.memory = disk, memory
+		forgotten := tr.highestRun(id)
 		tr.boot(m)
 		time.Sleep(40 * testTick)
+		// If the forgotten run never took part, this one may have been vouched for, and is shut out when it hears of that one.
+		tr.heal()
+		tr.eventually("it knows of the run that it forgot", func() bool { return !m.up().Incarnation(id).Before(forgotten) })
+		if m.up().roster.outdated.Load() {
+			tr.t.Log("the machine that went back is shut out, and starts again")
+			crash(killed, m)
+			tr.boot(m)
+		}
 		tr.settle()
 	}},
 	{"move a replica", func(tr *trial) {

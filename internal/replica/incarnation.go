@@ -106,7 +106,7 @@ func (h *Host) saveRoster() {
 		r.savedMu.Unlock()
 		if unsaved {
 			must(r.file.save(h.cfg, p))
-			h.countInSeal(&h.seal.pins, sealPinsAt, h.countPins(p.of))
+			h.countInSeal(&h.seal.pins, h.countPins(p.of))
 		}
 		r.savedMu.Lock()
 		r.saved = p

@@ -29,7 +29,7 @@ var plantedBugs = map[string][]plant.Edit{
 		{File: "doubt.go", From: " && s.Run.Boot == g.host.Incarnation(node).Boot", To: " && s.Run.Boot != 0"},
 		{File: "incarnation.go", From: "r.saved != nil && r.saved.of[asker] == h.Incarnation(asker)", To: "asker != 0"},
 	},
-	"no count of syncs in a seal": {{File: "seal.go", From: "raftlog.Syncs(h.cfg.FS, h.cfg.Dir) < syncs", To: "raftlog.Syncs(h.cfg.FS, h.cfg.Dir) == 0"}},
+	"no count of syncs in a seal": {{File: "seal.go", From: "raftlog.Syncs(h.cfg.FS, h.cfg.Dir) < counts.syncs", To: "raftlog.Syncs(h.cfg.FS, h.cfg.Dir) == 0"}},
 	"no vouching": {
 		{File: "vouch.go", From: "if !s.claims() || v.Forks {", To: "if !s.claims() {"},
 		{File: "vouch.go", From: "if !stayed || !mostOf(", To: "if false && !stayed && !mostOf("},

@@ -1,17 +1,11 @@
 package replica
 
 import (
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"hash/crc32"
-	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
@@ -23,16 +17,9 @@ import (
 //
 // A copy that has run elsewhere has a higher rank, and shuts this run out as it would the paused one (incarnation.go).
 // That leaves a machine that was taken back with its memory, against which the peers vouch (vouch.go).
-//
-// The file has the counts of syncs and of pins (8 bytes each), a checksum and a length (4 each), and a sealRecord.
-const (
-	sealSyncsAt  = 0
-	sealPinsAt   = 8
-	sealRecordAt = 16
-	sealHeader   = 24
-	// maxPast bounds the runs that have ended in a row before anyone vouched for them.
-	maxPast = 16
-)
+
+// maxPast bounds the runs that have ended in a row before anyone vouched for them.
+const maxPast = 16
 
 type sealRecord struct {
 	Run Incarnation
@@ -57,64 +44,31 @@ type seal struct {
 	mu sync.Mutex
 	sealRecord
 	vouching
-	syncs, pins uint64
+	sealCounts
 
-	file    vfs.File // nil if there is none
-	lock    io.Closer
-	writes  bool // the cluster's version has seals
+	file    *sealFile // nil if there is none
+	writes  bool      // the cluster's version has seals
 	problem error
 }
 
-func (h *Host) sealPath() string {
-	return h.cfg.SealFS.PathJoin(h.cfg.SealDir, fmt.Sprintf("%016x.seal", h.id))
-}
-
-// openSeal takes over the node's seal, and returns what that held. No later start can use it.
-func (h *Host) openSeal() (held []byte) {
-	s, cfg := &h.seal, &h.cfg
-	if cfg.SealDir == "" || s.lock != nil {
-		return nil
+// openSeal returns what the node's last seal held. It is called with the seal's lock, or before anything runs.
+func (h *Host) openSeal() (counts sealCounts, record []byte) {
+	if s := &h.seal; h.cfg.SealDir != "" && s.file == nil {
+		s.file, counts, record, s.problem = openSealFile(h.cfg.SealFS, h.cfg.SealDir, h.id)
 	}
-	if cfg.SealFS == nil {
-		dir, err := privateMemory(cfg.SealDir)
-		if s.problem = err; err != nil {
-			return nil
-		}
-		cfg.SealFS, cfg.SealDir = vfs.Default, dir
-	}
-	lock, err := cfg.SealFS.Lock(h.sealPath() + ".lock")
-	if s.problem = err; err != nil {
-		s.problem = fmt.Errorf("%s cannot be locked, as when a copy of this node runs on its machine: %w", h.sealPath(), err)
-		return nil
-	}
-	s.lock = lock
-	if f, err := cfg.SealFS.Open(h.sealPath()); err == nil {
-		held, _ = io.ReadAll(f) // A part of it fails the checksum.
-		f.Close()
-	}
-	s.file, s.problem = cfg.SealFS.Create(h.sealPath(), vfs.WriteCategoryUnspecified)
-	if s.problem != nil {
-		s.file = nil
-		return nil
-	}
-	return held
+	return counts, record
 }
 
 // continueRun returns the run to start as, and false unless the seal matches the disk, which has these pins.
 func (h *Host) continueRun(of map[uint64]Incarnation) (run Incarnation, sealed bool) {
-	b := h.openSeal()
-	if len(b) < sealHeader {
-		return run, false
-	}
 	var old sealRecord
-	text := b[sealHeader:][:min(len(b)-sealHeader, int(binary.BigEndian.Uint32(b[sealRecordAt+4:])))]
-	if binary.BigEndian.Uint32(b[sealRecordAt:]) != crc32.Checksum(text, castagnoli) || cbor.Unmarshal(text, &old) != nil {
+	counts, record := h.openSeal()
+	if cbor.Unmarshal(record, &old) != nil {
 		return run, false
 	}
-	syncs, pins := binary.BigEndian.Uint64(b[sealSyncsAt:]), binary.BigEndian.Uint64(b[sealPinsAt:])
 	old.Past = append(old.Past, old.Run.Boot)
 	if own := of[h.id]; !slices.Contains(old.Past, own.Boot) || own.Rank > old.Run.Rank || old.Run.Boot > math.MaxUint64-1<<33 ||
-		raftlog.Syncs(h.cfg.FS, h.cfg.Dir) < syncs || h.countPins(of) < pins {
+		raftlog.Syncs(h.cfg.FS, h.cfg.Dir) < counts.syncs || h.countPins(of) < counts.pins {
 		h.cfg.Logger.Warn("this disk is not as the last run on this machine left it, so its replicas hear every voter before they take part")
 		return run, false
 	}
@@ -123,7 +77,7 @@ func (h *Host) continueRun(of map[uint64]Incarnation) (run Incarnation, sealed b
 	}
 	old.Run.Boot += 2 + 2*uint64(rand.Uint32())
 	s := &h.seal
-	s.sealRecord, s.syncs, s.pins, s.writes = old, syncs, pins, true
+	s.sealRecord, s.sealCounts, s.writes = old, counts, true
 	if len(s.Named) == 0 {
 		s.Run.Rank++
 		s.dropClaim()
@@ -150,44 +104,29 @@ func (h *Host) editSeal(edit func(*seal)) {
 	h.saveSeal()
 }
 
-// saveSeal is called with the seal's lock.
+// kept is called with the seal's lock, as are saveSeal and removeSeal.
+func (s *seal) kept() bool { return s.writes && s.file != nil && s.file.file != nil }
+
 func (h *Host) saveSeal() {
-	s := &h.seal
-	if s.file == nil || !s.writes {
-		return
-	}
-	text := encode(s.sealRecord)
-	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.syncs), s.pins)
-	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, crc32.Checksum(text, castagnoli)), uint32(len(text)))
-	h.writeSeal(append(b, text...), 0)
-}
-
-// writeSeal leaves no seal rather than one that is behind.
-func (h *Host) writeSeal(b []byte, at int64) {
-	s := &h.seal
-	if s.file == nil || !s.writes {
-		return
-	}
-	if _, s.problem = s.file.WriteAt(b, at); s.problem != nil {
-		h.removeSeal()
+	if s := &h.seal; s.kept() {
+		s.problem = s.file.write(s.sealCounts, encode(s.sealRecord))
 	}
 }
 
-// removeSeal is called with the seal's lock.
 func (h *Host) removeSeal() {
-	if s := &h.seal; s.file != nil {
-		s.file.Close()
-		s.file = nil
-		must(h.cfg.SealFS.RemoveAll(h.sealPath()))
+	if f := h.seal.file; f != nil && f.file != nil {
+		f.remove()
 	}
 }
 
 // countInSeal notes something that the disk has stored, before anyone is told of it.
-func (h *Host) countInSeal(count *uint64, at int64, now uint64) {
-	h.seal.mu.Lock()
-	defer h.seal.mu.Unlock()
-	*count = now
-	h.writeSeal(binary.BigEndian.AppendUint64(nil, now), at)
+func (h *Host) countInSeal(count *uint64, now uint64) {
+	s := &h.seal
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if *count = now; s.kept() {
+		s.problem = s.file.write(s.sealCounts, nil)
+	}
 }
 
 // breakSeal is for a disk that turns out to have forgotten something. The run goes on under a new rank.
@@ -204,12 +143,9 @@ func (h *Host) closeSeal() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.file != nil {
-		s.file.Close()
+		s.file.close()
+		s.file = nil
 	}
-	if s.lock != nil {
-		s.lock.Close()
-	}
-	s.file, s.lock = nil, nil
 }
 
 // whyUnsealed says why the node's next start will have to hear every voter, or is nil. So it is while the cluster's version has no seals.
@@ -219,12 +155,8 @@ func (h *Host) whyUnsealed() error {
 	defer s.mu.Unlock()
 	if !s.writes {
 		return nil
-	} else if s.file == nil {
-		return s.problem
-	} else if _, err := h.cfg.SealFS.Stat(h.sealPath()); err != nil {
-		return errors.New(h.sealPath() + " has been deleted")
 	}
-	return nil
+	return s.problem
 }
 
 // SealNames lists the peers of which most must vouch for the node's next start.

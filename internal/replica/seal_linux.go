@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -29,4 +30,21 @@ func privateMemory(dir string) (string, error) {
 		return "", fmt.Errorf("%s is not a directory of this user's own", own)
 	}
 	return own, nil
+}
+
+// inodeIdentity differs between a file and any copy of it. An inode's number alone comes again in a new file system.
+func inodeIdentity(f vfs.File) ([]byte, error) {
+	if f.Fd() == vfs.InvalidFd {
+		return nil, nil // It is a simulated one.
+	}
+	var s unix.Statx_t
+	if unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME|unix.STATX_INO, &s) == nil && s.Mask&unix.STATX_BTIME != 0 {
+		return appendVarints(nil, s.Ino, uint64(s.Btime.Sec), uint64(s.Btime.Nsec)), nil
+	}
+	// Before Linux 5.18 a tmpfs has no times of birth, but its handles have a random part.
+	handle, _, err := unix.NameToHandleAt(int(f.Fd()), "", unix.AT_EMPTY_PATH)
+	if err != nil {
+		return nil, fmt.Errorf("this system cannot tell a file from its copy: %w", err)
+	}
+	return handle.Bytes(), nil
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -134,12 +135,51 @@ func TestABlankReplicaCopiesWithoutALeaderBeforeItVotes(t *testing.T) {
 	})
 }
 
-func TestASealIsKeptOnlyInMemoryOfItsUsersOwn(t *testing.T) {
+func realMemory(t *testing.T) string {
 	memory, err := os.MkdirTemp("/dev/shm", "atmirror-test") //nolint:usetesting // It must be in memory.
 	if err != nil {
 		t.Skip("this system has no /dev/shm")
 	}
-	defer os.RemoveAll(memory)
+	t.Cleanup(func() { os.RemoveAll(memory) })
+	return memory
+}
+
+// A backup of a running node's files can hold a seal that matches the disk beside it.
+func TestNoCopyOfASealsFileIsASeal(t *testing.T) {
+	for name, putBack := range map[string]func(saved []byte, then, now string) error{
+		"nothing":   func([]byte, string, string) error { return nil },
+		"beside it": func(saved []byte, then, _ string) error { return os.WriteFile(then, saved, 0o600) },
+		"in its stead": func(saved []byte, then, now string) error {
+			return errors.Join(os.Remove(now), os.WriteFile(then, saved, 0o600))
+		},
+		"over it": func(saved []byte, _, now string) error { return os.WriteFile(now, saved, 0o600) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			memory := realMemory(t)
+			f, _, _, err := openSealFile(nil, memory, 1)
+			require.NoError(t, err)
+			require.NoError(t, f.write(sealCounts{syncs: 1}, []byte("record")))
+			then := f.path()
+			saved, err := os.ReadFile(then)
+			require.NoError(t, err)
+			require.NoError(t, f.write(sealCounts{syncs: 2}, nil))
+			f.close()
+			require.NoError(t, putBack(saved, then, f.path()))
+
+			f, counts, record, err := openSealFile(nil, memory, 1)
+			require.NoError(t, err)
+			defer f.close()
+			if name == "nothing" || name == "beside it" {
+				require.Equal(t, []any{"record", uint64(2)}, []any{string(record), counts.syncs})
+			} else {
+				require.Nil(t, record)
+			}
+		})
+	}
+}
+
+func TestASealIsKeptOnlyInMemoryOfItsUsersOwn(t *testing.T) {
+	memory := realMemory(t)
 	own, err := privateMemory(memory)
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(own))

@@ -26,12 +26,12 @@ func (w *walk) tick(n *walkNode) {
 }
 
 // crash restarts a node on its machine.
-func (w *walk) crash(id uint64) *walkNode {
-	n := w.nodes[id]
-	if n.shutOut {
-		return w.start(id, n.walkDisk, nil, true)
+func (w *walk) crash(id uint64) {
+	if n := w.nodes[id]; n.shutOut {
+		w.start(id, n.walkDisk, nil, true)
+	} else {
+		w.start(id, n.walkDisk, &n.walkSeal, true)
 	}
-	return w.start(id, n.walkDisk, &n.walkSeal, true)
 }
 
 func (w *walk) wipe(id uint64) {
