@@ -166,7 +166,7 @@ func TestAShardWhoseOnlyDiskIsReplacedIsRecoveredOnTheNewOne(t *testing.T) {
 	ctx, blank := s.Context(), s.Nodes[2]
 	blank.Wipe()
 	blank.Start()
-	s.awaitProblem("1 replica groups wait because " + blank.Addr + " may lack confirmed writes")
+	s.awaitProblem("1 replica groups wait because " + blank.Addr + " may lack confirmed writes, which no other node is known to have: put the lost disks back, or run `atmirror cluster recover`")
 	plan, err := s.Nodes[0].PlanRecovery(ctx, []string{blank.Addr})
 	require.NoError(t, err)
 	require.Len(t, plan.Forks, 1)
@@ -183,8 +183,12 @@ func TestEmptyNodesStayOutOfAClusterThatCannotGoOnWithThem(t *testing.T) {
 	s.Nodes[2].Kill()
 	s.Nodes[1].Wipe()
 	requireWaits(t, s.Nodes[1], "too few nodes with data are up")
-	s.awaitProblem("have lost most of their voters, and wait for " + s.Nodes[2].Addr)
-	s.StartAll()
+	ctx, admitted := s.Context(), make(chan error, 1)
+	go func() { admitted <- s.Nodes[1].TryStart(ctx) }()
+	s.awaitProblem("wait for " + s.Nodes[1].Addr + " among others: the node at its address has another disk")
+	s.awaitProblem("wait for " + s.Nodes[2].Addr + " among others: start it")
+	s.Nodes[2].Start()
+	require.NoError(t, <-admitted)
 	s.AwaitBalance()
 	s.requireAll(0, 1, 2)
 }

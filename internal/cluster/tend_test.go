@@ -99,3 +99,11 @@ func TestNoLossOfNodesLeavesAWriteOnAMinorityOfTheCopies(t *testing.T) {
 		require.True(t, m.settle().Balanced, "seed %d", seed)
 	}
 }
+
+func TestStatusNamesTheCureIfOnlyTheMembershipGroupWaits(t *testing.T) {
+	m := newModel(t, 1, 6, 1, 3)
+	m.down[5], m.groups[1].Leader = true, 0
+	p := m.picture()
+	p.reports[1].Awaited = []NodeID{5}
+	require.Contains(t, p.status().Problems, "n1:1 has restarted, and does not vote until it hears from n5:1, or is told to trust its disk: start that node, or run `atmirror cluster trust-disk`")
+}

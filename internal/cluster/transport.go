@@ -17,6 +17,8 @@ import (
 const (
 	raftMethod     = "cluster.raft"
 	snapshotMethod = "cluster.snapshot"
+
+	noLongerThere = "is no longer there"
 )
 
 // Reach says how to call another member.
@@ -52,7 +54,7 @@ func (c directory) Admit(ctx context.Context, h peer.Header) error {
 	}
 	c.noteClaim(h)
 	if NodeID(h.To) != c.Node() {
-		return peer.Refuse(fmt.Errorf("node %v is no longer there", NodeID(h.To)))
+		return peer.Refuse(fmt.Errorf("node %v %s", NodeID(h.To), noLongerThere))
 	}
 	if !c.running() {
 		// Founders learn of their cluster moments apart. A refusal would cost an election timeout.

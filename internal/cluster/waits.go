@@ -38,7 +38,6 @@ func (p *picture) waitProblems() (problems []string) {
 			in[silent][slot] = true
 		}
 	}
-	forgotten, blank := map[int]bool{}, []NodeID{}
 	for _, m := range p.Nodes {
 		r := p.reports[m.ID]
 		if r == nil {
@@ -46,11 +45,6 @@ func (p *picture) waitProblems() (problems []string) {
 		}
 		for _, g := range r.Pairs {
 			note(pairs, g.Other, g.Slot)
-		}
-		for _, slot := range r.Forgotten {
-			if p.groups[slot] == nil {
-				forgotten[slot], blank = true, append(blank, m.ID)
-			}
 		}
 		if awaited := slices.DeleteFunc(slices.Clone(r.Awaited), p.up); len(awaited) > 0 {
 			problems = append(problems, fmt.Sprintf("%s has restarted, and does not vote until it hears from %s, or is told to trust its disk: start that node, or run `atmirror cluster trust-disk`",
@@ -73,12 +67,36 @@ func (p *picture) waitProblems() (problems []string) {
 			problems = append(problems, fmt.Sprintf("%d replica groups have only two voters, and wait for %s: %s", n, m.name(), cure))
 		}
 		if n := len(minorities[m.ID]); n > 0 {
-			problems = append(problems, fmt.Sprintf("%d replica groups have lost most of their voters, and wait for %s among others: start it, or switch those off for good and run `atmirror cluster recover`", n, m.name()))
+			cure := "start it"
+			if err := p.errs[m.ID]; err != nil && strings.Contains(err.Error(), noLongerThere) { // A refusal is only text.
+				cure = "the node at its address has another disk, so put its own back, or start another of them"
+			}
+			problems = append(problems, fmt.Sprintf("%d replica groups have lost most of their voters, and wait for %s among others: %s, or give them up with `atmirror cluster recover`", n, m.name(), cure))
 		}
 	}
-	if len(forgotten) > 0 {
-		problems = append(problems, fmt.Sprintf("%d replica groups wait because %s may lack confirmed writes, which no other node is known to have: put the lost disks back, or tell each node to trust its disk with `atmirror cluster trust-disk`, or run `atmirror cluster recover` if no copy is left",
-			len(forgotten), strings.Join(p.names(slices.Compact(blank)...), ", ")))
+	return append(problems, p.forgottenProblems()...)
+}
+
+// forgottenProblems is for the groups of which most voters are blank, damaged or perhaps old.
+func (p *picture) forgottenProblems() (problems []string) {
+	for _, copyLeft := range []bool{true, false} {
+		var groups int
+		var nodes []NodeID
+		for slot, place := range p.Place {
+			waiting := slices.DeleteFunc(slices.Sorted(maps.Keys(p.reports)), func(id NodeID) bool { return !slices.Contains(p.reports[id].Forgotten, slot) })
+			if p.groups[slot] == nil && len(waiting) > 0 && copyLeft == slices.ContainsFunc(place, func(id NodeID) bool { return p.hasCopy(id, slot) }) {
+				groups, nodes = groups+1, append(nodes, waiting...)
+			}
+		}
+		slices.Sort(nodes)
+		cure := "run `atmirror cluster recover`"
+		if copyLeft {
+			cure = "tell each node to trust its disk with `atmirror cluster trust-disk`"
+		}
+		if groups > 0 {
+			problems = append(problems, fmt.Sprintf("%d replica groups wait because %s may lack confirmed writes, which no other node is known to have: put the lost disks back, or %s",
+				groups, strings.Join(p.names(slices.Compact(nodes)...), ", "), cure))
+		}
 	}
 	return problems
 }

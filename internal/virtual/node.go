@@ -61,8 +61,14 @@ type life struct {
 func (n *node) String() string { return fmt.Sprint("node ", n.index) }
 func (n *node) Running() bool  { return n.life.Load() != nil }
 
-// Start knows one env, upgradeEnv.
+// emptyEnv has a node that is down start on an empty disk.
+const emptyEnv = "DISK=empty"
+
+// Start knows upgradeEnv and emptyEnv.
 func (n *node) Start(env ...string) error {
+	if slices.Contains(env, emptyEnv) {
+		n.disk = memdisk.New()
+	}
 	if slices.Contains(env, upgradeEnv) {
 		n.cluster.upgraded.Store(true)
 	}

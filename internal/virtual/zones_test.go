@@ -37,10 +37,9 @@ func TestNineNodesChild(t *testing.T) {
 		s.Cluster.Nodes, s.Cluster.Zones, p.Machines.Replicas = 9, 3, 5
 		s.Steps = slices.Concat(s.Steps, []scenario.Step{
 			{Do: "power-cut", Zone: "a", After: d.upTo(3 * second)},
-			{Do: oneOf(d, "kill", "stop"), Node: oneOf(d, "1", "2", "4", "8"), After: d.upTo(oneOf(d, second, 20*second)), For: d.upTo(2 * second)},
+			{Do: oneOf(d, "kill", "stop"), Node: oneOf(d, "1", "2", "4", "8"), After: d.upTo(oneOf(d, second, 20*second)), For: milli + d.upTo(2*second)},
 			{Do: "await-ready"},
-			{Do: "start", Zone: "a", After: d.upTo(5 * second)}, // A wipe needs nodes that run. It comes before they have said anything.
-			{Do: "wipe", Zone: "a"},
+			{Do: "start", Zone: "a", After: d.upTo(5 * second), Env: []string{emptyEnv}},
 		}, whole, []scenario.Step{{Do: "stop-traffic"}, {Do: "converge"}})
 		return p
 	})
