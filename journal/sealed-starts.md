@@ -62,6 +62,7 @@ Now it takes its predecessor's id, and is the oldest copy of that disk. Its hear
 - **Two empty disks must not outvote the survivor in silence.** So a blank replica says so, and a group waits if most of its voters are blank or unproven. A seal that matched counts as proof here even if nobody vouched, which is what lets a restart overlap a wipe.
 - **It copies before it votes,** from a voter if there is no leader. Its floor alone would make the vote safe, but no write could be confirmed any sooner.
 - **I first gave every empty node its seat.** Two wiped nodes that were meant for a new cluster then joined the remains of the old one for good. A seat is now offered only if some group could go on with it.
+- **The note that a disk is blank was removed without a sync.** A later power cut of two nodes brought it back, and every shard waited (`virtual.TestSeeds`, seed 42).
 - **A recovery could put a shard on a blank node,** which then waited as the only voter of a blank group.
 
 ## Groups of two remain

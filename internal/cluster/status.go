@@ -149,7 +149,7 @@ func (p *picture) status() Status {
 			n.Versions, n.OldSecret = r.Program, r.OldSecret
 			// Its own word, which also covers shards that have no leader.
 			n.Replicas = r.shards(p.layout)
-			unready += r.Unready
+			unready += r.Unready + oneIf(r.Blank)
 			if n.Distant = r.Fitness.Distant; n.Unfit != "" {
 				problem("%s is unfit, so others do its work where they can: %s", n.Name, n.Unfit)
 			}

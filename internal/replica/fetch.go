@@ -59,6 +59,9 @@ func (g *group) beginFetch() {
 		return
 	}
 	sources := g.sources()
+	if len(sources) == 0 { // The last donor has just gone silent.
+		return
+	}
 	want := wanted{sources, max(g.hard.Commit, g.members.Since), g.members, g.latestMembers(), g.leader == 0}
 	g.runFetch(func() (installed bool) {
 		err := g.pull(want)
@@ -82,7 +85,7 @@ func (g *group) sources() []uint64 {
 	h := g.host
 	if g.leader == 0 {
 		donors := g.donors()
-		return donors[g.fetchFailures%len(donors):][:1]
+		return donors[g.fetchFailures%max(1, len(donors)):][:min(1, len(donors))]
 	} else if g.fetchFailures > 0 {
 		return []uint64{g.leader}
 	}

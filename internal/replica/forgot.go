@@ -130,20 +130,24 @@ func (h *Host) adoptStoredGroups() error {
 func (h *Host) checkCopies() {
 	statuses := h.Statuses()
 	h.log.SetBackedUp(len(statuses) > 0 && !slices.ContainsFunc(statuses, func(s Status) bool { return h.soleVoter(s.Voters) }))
-	if len(statuses) == 0 || slices.ContainsFunc(statuses, func(s Status) bool { return !s.Trusted }) {
+	if slices.ContainsFunc(statuses, func(s Status) bool { return !s.Trusted }) {
 		return
 	}
-	h.healed(&h.forgot, forgotFile, "the damage to the Raft log has healed")
 	h.healed(&h.blank, blankFile, "this node has all that the disk before it had")
+	if len(statuses) > 0 {
+		h.healed(&h.forgot, forgotFile, "the damage to the Raft log has healed")
+	}
 }
 
+// healed removes a note for good. One that a power cut brought back could make the node's groups wait.
 func (h *Host) healed(flag *atomic.Bool, file, news string) {
-	if !flag.Swap(false) {
+	if !flag.Load() {
 		return
 	}
-	if err := h.cfg.FS.Remove(h.cfg.FS.PathJoin(h.cfg.Dir, file)); err != nil {
+	if err := errors.Join(h.cfg.FS.Remove(h.cfg.FS.PathJoin(h.cfg.Dir, file)), SyncDir(h.cfg.FS, h.cfg.Dir)); err != nil {
 		h.cfg.Logger.Warn("cannot remove a note that no longer holds", "err", err)
 	}
+	flag.Store(false)
 	h.cfg.Logger.Info(news)
 }
 

@@ -132,6 +132,10 @@ func TestABlankReplicaCopiesWithoutALeaderBeforeItVotes(t *testing.T) {
 		require.EqualValues(t, 1, b.up().Health().Snapshots)
 		b.shows(0, "a", "1")
 		net.eventually("it is no longer blank", func() bool { return !b.up().Blank() })
+		crash(powerLoss, a, b)
+		a.start()
+		require.False(t, b.start().Blank())
+		b.shows(0, "a", "1")
 	})
 }
 
