@@ -35,12 +35,13 @@ func TestNineNodesChild(t *testing.T) {
 		p, d := calmPlan(seed, 35)
 		s := &p.Scenario
 		s.Cluster.Nodes, s.Cluster.Zones, p.Machines.Replicas = 9, 3, 5
-		s.Steps = slices.Concat(s.Steps, []scenario.Step{
-			{Do: "power-cut", Zone: "a", After: d.upTo(3 * second)},
-			{Do: oneOf(d, "kill", "stop"), Node: oneOf(d, "1", "2", "4", "8"), After: d.upTo(oneOf(d, second, 20*second)), For: milli + d.upTo(2*second)},
-			{Do: "await-ready"},
-			{Do: "start", Zone: "a", After: d.upTo(5 * second), Env: []string{emptyEnv}},
-		}, whole, []scenario.Step{{Do: "stop-traffic"}, {Do: "converge"}})
+		loss := scenario.Step{Do: "power-cut", Zone: "a", After: d.upTo(3 * second)}
+		restart := scenario.Step{Do: oneOf(d, "kill", "stop"), Node: oneOf(d, "1", "2", "4", "8"), After: d.upTo(oneOf(d, second, 20*second)), For: milli + d.upTo(2*second)}
+		if s.Steps = append(s.Steps, loss, restart); restart.After >= 2*second { // Any sooner, its seal may still name the zone.
+			s.Steps = append(s.Steps, scenario.Step{Do: "await-ready"})
+		}
+		s.Steps = slices.Concat(s.Steps, []scenario.Step{{Do: "start", Zone: "a", After: d.upTo(5 * second), Env: []string{emptyEnv}}},
+			whole, []scenario.Step{{Do: "stop-traffic"}, {Do: "converge"}})
 		return p
 	})
 }
