@@ -124,6 +124,7 @@ type connection struct {
 
 // sendEvents follows the hub from node to node until ctx ends.
 func (c *connection) sendEvents(ctx, attached context.Context) error {
+	c.strict = c.strict && c.pacer.mayBeNPMClient(ctx)
 	for {
 		events := c.current.Load()
 		batch, err := events.next()

@@ -30,6 +30,7 @@ type delivery struct {
 	waits  backoff.ExponentialBackOff
 	lane   *lane
 	failed bool
+	form   form
 	class  class // that it was taken as
 }
 
@@ -164,9 +165,6 @@ func (o *outbox) refillLocked(c class) {
 }
 
 func (o *outbox) addLocked(r *run, id uint64, event []byte) {
-	if strict := forStrictClients(event); strict != nil { // Nothing shows whether the app throws on a float.
-		event = strict
-	}
 	l := o.lanes[r.did]
 	if l == nil {
 		l = &lane{did: r.did, share: firstShare}

@@ -2,7 +2,10 @@ package tap
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
+	"errors"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -45,6 +48,46 @@ func forStrictClients(event []byte) []byte {
 // isStrictClient recognizes the handshake of Node's package ws, which @atproto/tap uses. Any User-Agent overrules it.
 func isStrictClient(r *http.Request) bool {
 	return r.UserAgent() == "" && strings.Contains(r.Header.Get("Sec-WebSocket-Extensions"), "client_max_window_bits")
+}
+
+// mayBeNPMClient tells @atproto/tap from other users of ws, before anything has been sent: its ping comes before its first pong.
+func (p *pacer) mayBeNPMClient(ctx context.Context) (may bool) {
+	if _, err := p.write(nil); err != nil || p.awaitRoom(ctx) != nil || p.read.Load() == 0 {
+		return true
+	}
+	p.hand.locked(func() { may = p.hand.heed })
+	return may
+}
+
+// wholeTries is how often a webhook must fail on an event before its floats are suspected.
+const wholeTries = 3
+
+// form chooses between the two forms of an event for a webhook, which shows nothing of its parser.
+// The bytes alone go straight after the whole event has failed, so an app that fails on both, being down, comes back to the whole one.
+type form struct {
+	failures int
+	bytesDue bool
+}
+
+func (f *form) post(ctx context.Context, event []byte, post func(context.Context, []byte) error) error {
+	if !f.bytesDue {
+		err := post(ctx, event)
+		if err == nil || isUnsent(err) {
+			return err
+		}
+		f.failures++
+		if f.bytesDue = f.failures >= wholeTries && forStrictClients(event) != nil; !f.bytesDue || ctx.Err() != nil {
+			return err
+		}
+	}
+	err := post(ctx, forStrictClients(event))
+	f.bytesDue = isUnsent(err) // The whole event may have ended the app's process.
+	return err
+}
+
+func isUnsent(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "dial"
 }
 
 // simplifyInPlace is forStrictClients for whole frames. Spaces keep their lengths, by which the hub follows a client.

@@ -1,9 +1,18 @@
 package tap
 
 import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
@@ -28,6 +37,90 @@ func TestAClientThatCannotParseAFloatGetsTheRecordsBytesAlone(t *testing.T) {
 	require.Equal(t, first[1].ID, last[1].ID)
 	require.Contains(t, last[1].text, `"record_cbor":"oWFu+z/4AAAAAAAA"}}`)
 	require.Equal(t, last, again())
+}
+
+func TestAWebhookGetsFloatsUnlessItFailsOnThemAlone(t *testing.T) {
+	const down, hangs = 0, 1
+	var diedAt time.Duration
+	for name, c := range map[string]struct {
+		answer func(at time.Duration, floats bool) int
+		floats bool
+	}{
+		"reads them":    {func(time.Duration, bool) int { return 200 }, true},
+		"fails on all":  {func(at time.Duration, _ bool) int { return choose(at < time.Minute, 500, 200) }, true},
+		"is down":       {func(at time.Duration, _ bool) int { return choose(at < time.Minute, down, 200) }, true},
+		"fails on them": {func(_ time.Duration, floats bool) int { return choose(floats, 500, 200) }, false},
+		"hangs on them": {func(_ time.Duration, floats bool) int { return choose(floats, hangs, 200) }, false},
+		"dies of them": {func(at time.Duration, floats bool) int {
+			if diedAt != 0 && at < diedAt+5*time.Second {
+				return down
+			} else if floats {
+				diedAt = at + 1
+			}
+			return choose(floats, 502, 200)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, taken := newRig(t, 1), []bool{}
+			r.append(0, app.Change{Kind: app.Commit, DID: alice, Since: 1, Rev: 2}, put(t, atp.Create, "a.b.c/d", map[string]any{"n": 1.5}))
+			r.read(0, 1)
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+				defer cancel()
+				p, began := newPoster(Config{Webhook: Webhook{URL: "http://app.test"}, Logger: slog.New(slog.DiscardHandler)}, r.queue, newOpenRequests()), time.Now()
+				p.renewed.Store(new(began.Add(time.Hour)))
+				p.client.Transport = roundTrip(func(req *http.Request) (*http.Response, error) {
+					body, _ := io.ReadAll(req.Body)
+					floats := bytes.Contains(body, []byte(`"record":{"n":1.5}`))
+					status := c.answer(time.Since(began), floats)
+					switch status {
+					case down:
+						return nil, &net.OpError{Op: "dial", Err: net.ErrClosed}
+					case hangs:
+						<-req.Context().Done()
+						return nil, req.Context().Err()
+					case 200:
+						taken = append(taken, floats)
+					}
+					return &http.Response{StatusCode: status, Body: http.NoBody}, nil
+				})
+				p.run(ctx)
+			})
+			require.Equal(t, []bool{c.floats}, taken)
+			require.Zero(t, r.queue.unacked)
+		})
+	}
+}
+
+func choose(first bool, a, b int) int {
+	if first {
+		return a
+	}
+	return b
+}
+
+func TestOnlyAClientThatPingsFirstIsTakenForTheNPMClient(t *testing.T) {
+	taken := make(chan bool)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if conn, err := upgrader.Upgrade(w, r, nil); err == nil {
+			defer conn.Close()
+			p := newPacer(conn)
+			p.notePings()
+			go func() { _, _, _ = conn.NextReader() }()
+			taken <- p.mayBeNPMClient(r.Context())
+		}
+	}))
+	defer server.Close()
+	for _, pings := range []bool{true, false} {
+		conn, reply, err := new(websocket.Dialer).Dial("ws://"+server.Listener.Addr().String(), nil)
+		require.NoError(t, err)
+		if reply.Body.Close(); pings {
+			require.NoError(t, conn.WriteMessage(websocket.PingMessage, nil))
+		}
+		go func() { _, _, _ = conn.NextReader() }()
+		require.Equal(t, pings, <-taken)
+		conn.Close()
+	}
 }
 
 func TestARefusedRecordComesWithItsCIDAlone(t *testing.T) {

@@ -199,7 +199,7 @@ func (p *poster) request(ctx context.Context, d *delivery) (took time.Duration, 
 	began := time.Now()
 	posting, hangUp := context.WithTimeoutCause(p.requests.ctx, postTimeout, errNoAnswer)
 	defer hangUp()
-	err := p.post(posting, d.event)
+	err := d.form.post(posting, d.event, p.post)
 	return time.Since(began), err
 }
 

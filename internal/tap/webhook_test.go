@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -128,24 +127,4 @@ func TestNoEventIsLateWhileTheLeaseIsAwaited(t *testing.T) {
 		return 200
 	})
 	require.Equal(t, 10, handled)
-}
-
-func TestAWebhookGetsARecordWithAFloatAsBytes(t *testing.T) {
-	r := newRig(t, 1)
-	r.append(0, app.Change{Kind: app.Commit, DID: alice, Since: 1, Rev: 2}, put(t, atp.Create, "a.b.c/d", map[string]any{"n": 1.5}))
-	r.read(0, 1)
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-		defer cancel()
-		p := newPoster(Config{Webhook: Webhook{URL: "http://app.test"}, Logger: slog.New(slog.DiscardHandler)}, r.queue, newOpenRequests())
-		p.renewed.Store(new(time.Now().Add(time.Hour)))
-		p.client.Transport = roundTrip(func(req *http.Request) (*http.Response, error) {
-			body, _ := io.ReadAll(req.Body)
-			assert.Contains(t, string(body), "record_cbor")
-			assert.NotContains(t, string(body), "1.5")
-			return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
-		})
-		p.run(ctx)
-	})
-	require.Zero(t, r.queue.unacked)
 }
