@@ -197,6 +197,8 @@ func (r *reading) ask(ctx context.Context, cursor, upTo int64) (last int64, _ er
 		var f frame
 		if f, err = readFrame(conn); f.Seq > 0 {
 			last = f.Seq
+		} else if f.other == max(last, cursor)+1 {
+			last = f.other
 		}
 	}
 	if os.IsTimeout(err) && time.Since(end) < time.Second { // Otherwise this node was held up, and may have missed the answer.

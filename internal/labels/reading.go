@@ -229,6 +229,8 @@ func (r *reading) advance(f frame) error {
 	if f.Seq > 0 && f.Seq != r.at.Seq {
 		r.at.Seq, r.at.Mark = f.Seq, f.mark()
 		r.progress.reach(f.Seq)
+	} else if seq, _, _ := r.progress.now(); f.other == seq+1 {
+		r.progress.reach(f.other)
 	}
 	if now := r.Date(); f.quiet && r.progress.judgesBySigns() && !isClosed(r.progress.caughtUp) && r.at.Seq != r.from.Seq {
 		r.makeWay() // It may have cut its replay short.

@@ -35,6 +35,8 @@ type frame struct {
 	Error  string            `cbor:"error"`
 	Name   string            `cbor:"name"` // of a notice
 	quiet  bool
+	// other is the number of a message of an unknown kind. It is never a cursor, but if it is the next, the stream has come so far.
+	other int64
 	// unreadable says why the frame's labels are lost, if they are.
 	unreadable error
 }
@@ -133,7 +135,6 @@ func leadingSeq(data []byte) (seq int64) {
 	return seq
 }
 
-// parseFrame gives an empty frame for one of an unknown kind.
 func parseFrame(data []byte) (f frame, _ error) {
 	var head struct {
 		Op   int64  `cbor:"op"`
@@ -142,6 +143,8 @@ func parseFrame(data []byte) (f frame, _ error) {
 	body, err := cbor.UnmarshalFirst(data, &head)
 	if err == nil && (head.Op == -1 || head.Op == 1 && (head.Kind == "#labels" || head.Kind == "#info")) {
 		err = cbor.Unmarshal(body, &f)
+	} else {
+		f.other = leadingSeq(data)
 	}
 	switch {
 	case err != nil:

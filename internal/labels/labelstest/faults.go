@@ -22,6 +22,8 @@ type Habits struct {
 	Oldest int
 	// Replays, if set, is the most old frames that a connection gets. It then goes on with new ones.
 	Replays int
+	// Beats has an idle connection get a #cursor message each second.
+	Beats bool
 	// Delay, if set, says how long to wait before sending a frame.
 	Delay func(seq int) time.Duration
 }

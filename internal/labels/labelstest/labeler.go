@@ -135,7 +135,10 @@ func (l *Labeler) subscribe(w http.ResponseWriter, r *http.Request) {
 	l.accepted.Add(1)
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	var pings <-chan time.Time
+	var pings, beats <-chan time.Time
+	if habits.Beats {
+		beats = time.Tick(time.Second)
+	}
 	if l.Deaf.Load() {
 		pings = time.Tick(time.Minute)
 	} else {
@@ -178,6 +181,9 @@ func (l *Labeler) subscribe(w http.ResponseWriter, r *http.Request) {
 		}
 		select {
 		case <-changed:
+		case <-beats:
+			body, _ := canonical.Marshal(map[string]any{"seq": time.Now().UnixMicro()})
+			_ = conn.WriteMessage(websocket.BinaryMessage, append([]byte("\xa2\x61t\x67#cursor\x62op\x01"), body...)) // The test's end hangs up.
 		case <-pings:
 			_ = conn.WriteMessage(websocket.PingMessage, nil) // The test's end hangs up.
 		case <-ctx.Done():
