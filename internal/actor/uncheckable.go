@@ -12,9 +12,12 @@ import (
 
 var errKeyless = errors.New("its DID names no signing key that is supported")
 
-// Uncheckable reports whether an active repo has a kind of key that is not supported.
+// Uncheckable reports whether a repo has a kind of key that is not supported, and is active or would be with another.
 func (s *State) Uncheckable() bool {
-	return s.Key.Unsupported() && s.Active() && (s.Known || s.Rev != 0)
+	if !s.Key.Unsupported() || !s.Known && s.Rev == 0 {
+		return false
+	}
+	return s.Active() || s.Objection() == "" && !s.Removed() && s.Status != Deleted && s.Status != Blocked
 }
 
 // LacksUsableKey reports whether a fetch is sure to fail. One that is for the held revision takes no key.
