@@ -32,6 +32,7 @@ func exported(value any) (names []string) {
 // notForApps are the members that serve only the store and the outlets.
 var notForApps = []string{
 	"atp.Record.AppendExtendedJSON()", "atp.Record.StandsFor()",
+	"atp.Op.Entry()", "atp.Op.OldEntry()", "atp.Op.Odd string ", "atp.Op.OddPrev string ", "atp.Entry.CIDText()", `atp.Entry.Odd string cbor:",omitempty"`,
 }
 
 // The types that are converted whole need no entry, since the compiler compares them.

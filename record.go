@@ -22,7 +22,7 @@ func opOf(o atp.Op) Op {
 }
 
 // Refused reports whether the mirror has refused the new record's content, as it does one over 1 MiB.
-// Record is then empty, and so is Old in the op that replaces it.
+// Record is then empty, and so is Old in the op that replaces it. If the record's CID has another length than a [CID], that has a hash of it.
 func (o Op) Refused() bool { return atp.Record(o.Record).StandsFor(atp.CID(o.CID)) }
 
 // Collection returns the first part of the path.

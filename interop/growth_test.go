@@ -40,6 +40,18 @@ func TestSinksAndExportsGiveFloatsAndTheCIDsOfRefusedRecords(t *testing.T) {
 	require.Equal(t, []struct{ Floats, Refused int }{{2, 2}}, counts)
 }
 
+func TestClickHouseGetsFloatsAndTheCIDsOfRefusedRecords(t *testing.T) {
+	t.Parallel()
+	w := startWarehouse(t, sim.Config{Seed: 7, Repos: sim.ReposConfig{Count: 5, MaxRecords: 10}})
+	w.awaitLoad()
+	w.grow(0)
+	w.startSink(1)
+	w.awaitValue("SELECT count() FROM repos", w.net.NumRepos())
+	w.grow(1)
+	w.awaitValue("SELECT count() FROM records WHERE record = '' AND cbor = '' AND cid != ''", 2)
+	w.awaitValue("SELECT count() FROM records WHERE has(JSONExtract(record, 'odd', 'Array(Float64)'), 1.7976931348623157e308)", 2)
+}
+
 func TestTapClientGetsNoRecordThatItCannotParse(t *testing.T) {
 	t.Parallel()
 	a := newTapApp(t, 1)

@@ -10,7 +10,8 @@ The rule: what we do not know may cost a feature, but no progress, no content an
 | New `$` fields | Passed on | | `atp.TestAnUnknownReservedFieldIsAnOrdinaryOne` |
 | A record's CID with another codec | Kept | | `shard.TestRecordsOfCodecZeroAreKeptAsSigned` |
 | A record's CID with another 32-byte hash | Froze the repo | [Refused](refused-records.md) | `verify.TestOnlyTheRecordIsRefused` |
-| A record's CID of another length; new fields of a tree node | Froze the repo | **Still does**, and says why | `verify.TestATreeNodeOfANewFormIsNamedAsSuch` |
+| A record's CID of another length or version | Froze the repo | [Refused](finds/growth-protocol.md#cids-of-any-length) | `engine.TestARecordWithAnyKindOfCIDFreezesNothing` |
+| New fields of a tree node, for which no room is kept | Froze the repo | Still does, and says why | `verify.TestATreeNodeOfANewFormIsNamedAsSuch` |
 | Optional fields of a commit | Froze the repo | Verified and kept, up to 4 KiB | `verify.TestACommitMayGainOptionalFieldsUnderItsSignature` |
 | A new repo version | "Not a version 3 commit" | Stays behind, and names the version | `verify.TestAnotherRepoVersionIsNamed` |
 | Paths with more segments or characters | Kept for the root, and not shown | | `verify.TestAnExportMayCarryBlobsAndPathsOfNewForms` |
@@ -26,9 +27,9 @@ The rule: what we do not know may cost a feature, but no progress, no content an
 | More keys, services and fields of a DID | Ignored | | `identity.TestOtherKeysServicesAndFieldsOfADIDChangeNothing` |
 | New types of PLC operation | The earlier key is no longer trusted | | `identity.TestOperations` |
 | New types of line in the directory's export | Stopped it, or erased the DID's key | Keep their place | `identity.TestAnExportLineOfAnUnknownTypeOnlyKeepsItsPlace` |
-| A labeler's new message types, label fields and versions | Ignored, ignored, refused | | Read only |
+| A labeler's new message types, label fields and versions | Ignored, ignored, refused | A numbered one no longer hides the history's end | `labels.TestUnknownMessagesHoldUpNoLabel` |
 
-The tree is rebuilt from paths and 36-byte CIDs, so the two cases that still freeze a repo would need stored nodes or CIDs of any length throughout. Neither has a format yet.
+A tree must be reproducible from its contents, so the specification fixes a node's fields, and a change to them takes a new repo version.
 
 ## Floats and Tap's client
 
@@ -40,8 +41,8 @@ The tree is rebuilt from paths and 36-byte CIDs, so the two cases that still fre
 | Floats as strings | It changes the record. |
 | Only drop the JSON after two timeouts | Built first, and it unblocks the repo. But the real client showed what else it does: with no error handler, as in our own example, it throws, so any stranger's float would end the app's process. |
 
-So such an event has both `record` and `record_cbor`. The client is recognized by its handshake, which has Node's `ws` extension and no `User-Agent`, and gets only the bytes; any `User-Agent` overrules that.
-The two timeouts remain for a client that is not recognized. A webhook shows nothing of its parser, so it always gets only the bytes. The costs: a later `@atproto/tap` that reads floats must send a `User-Agent` until we drop the rule, and a handler that fails for two minutes gets only the bytes.
+So such an event has both `record` and `record_cbor`. The client is recognized by its handshake, which has Node's `ws` extension and no `User-Agent`, and by its ping before anything else. It gets only the bytes; any `User-Agent` overrules that.
+The two timeouts remain for a client that is not recognized. A webhook shows nothing of its parser, so it gets the bytes alone [only after failures](finds/growth-protocol.md#floats-for-a-webhook). The costs: a later `@atproto/tap` that reads floats must send a `User-Agent` until we drop the rule, and a handler that fails for two minutes gets only the bytes.
 
 ## Unknown messages
 

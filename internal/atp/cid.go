@@ -54,9 +54,11 @@ func (c CID) WellFormed() bool { return c[0] == 1 && c[1] < 0x80 && c[2] < 0x80 
 // maxCIDBytes is the bound that the protocol's guide to validation suggests.
 const maxCIDBytes = 100
 
-// CIDLen returns the length of the version 1 CID, of any codec and hash, that b starts with, or else 0.
+// CIDLen returns the length of the CID, of any version, codec and hash, that b starts with, or else 0.
 func CIDLen(b []byte) int {
-	if len(b) == 0 || b[0] != 1 {
+	if size := len(version0) + sha256.Size; len(b) >= size && string(b[:len(version0)]) == version0 {
+		return size
+	} else if len(b) == 0 || b[0] != 1 {
 		return 0
 	}
 	at, digest := 1, uint64(0)

@@ -119,8 +119,8 @@ func appendValue(dst []byte, in *converter, depth int) []byte {
 }
 
 func appendLink(dst []byte, in *converter) []byte {
-	cid := readAnyLink(&in.Reader)
-	if cid == nil {
+	cid := ReadAnyLink(&in.Reader)
+	if cid == nil || cid[0] != 1 {
 		in.Fail(errLink)
 		return dst
 	}
@@ -130,15 +130,6 @@ func appendLink(dst []byte, in *converter) []byte {
 	}
 	in.extended = true
 	return append(base32Lower.AppendEncode(append(dst, 'b'), cid), `"}`...)
-}
-
-// readAnyLink returns the version 1 CID in a link, or nil.
-func readAnyLink(in *dagcbor.Reader) []byte {
-	in.Expect("\xd8\x2a")
-	if link := in.Bytes(); len(link) > 1 && link[0] == 0 && CIDLen(link[1:]) == len(link)-1 {
-		return link[1:]
-	}
-	return nil
 }
 
 // appendFloat writes the fewest digits that give the same float, and always a point or an exponent.
@@ -212,7 +203,7 @@ func (in *converter) checkBlob(self Record, entries int) {
 
 func (r Record) validBlob() bool {
 	at := r.seek([]string{"ref"})
-	ref := readAnyLink(&at)
+	ref := ReadAnyLink(&at)
 	size, sized := r.Int("size")
 	mime, _ := r.TextBytes("mimeType")
 	return ref != nil && ref[1] == CodecRaw && sized && size >= 0 && bytes.IndexByte(mime, '/') >= 0

@@ -5,7 +5,11 @@ type Entry struct {
 	Path   string // "collection/key"
 	CID    CID
 	Record Record
+	Odd    OddCID `cbor:",omitempty"` // from version.Seventh
 }
+
+// CIDText returns the text form of its true CID.
+func (e Entry) CIDText() string { return string(e.Odd.AppendTextOr(nil, &e.CID)) }
 
 // Refused reports whether the record's content is not taken. Record is then empty, but not nil.
 func (e Entry) Refused() bool { return e.Record.StandsFor(e.CID) }
@@ -41,7 +45,15 @@ type Op struct {
 	Prev   CID    // of the old record; none on create
 	Record Record // the new record; nil on delete
 	Old    Record // the old record; nil on create
+
+	Odd, OddPrev OddCID
 }
+
+// Entry returns the new record.
+func (o Op) Entry() Entry { return Entry{o.Path, o.CID, o.Record, o.Odd} }
+
+// OldEntry returns the old record.
+func (o Op) OldEntry() Entry { return Entry{o.Path, o.Prev, o.Old, o.OddPrev} }
 
 // Refused is as in [Entry], for the new record.
 func (o Op) Refused() bool { return o.Record.StandsFor(o.CID) }

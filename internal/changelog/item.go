@@ -153,8 +153,8 @@ func (p *Part) EachOp(fn func(*atp.Op)) error {
 		}
 		paths.Write(raw.path)
 		op.Action, op.Path = raw.action, paths.String()[paths.Len()-len(raw.path):]
-		op.CID, op.Record = raw.now.fullCID(), raw.now.record
-		op.Prev, op.Old = raw.old.fullCID(), raw.old.record
+		op.CID, op.Odd, op.Record = raw.now.fullCID(), atp.OddCID(raw.now.odd), raw.now.record
+		op.Prev, op.OddPrev, op.Old = raw.old.fullCID(), atp.OddCID(raw.old.odd), raw.old.record
 		fn(&op)
 	}
 	return nil
@@ -176,14 +176,17 @@ func (op *rawOp) collection() []byte {
 }
 
 // side is a record before or after an op. It has a cid only if the record does not give it.
-type side struct{ cid, record []byte }
+// From version.Seventh, a cid that is an alias is followed by the true one.
+type side struct{ cid, record, odd []byte }
 
-func sideOf(cid *atp.CID, record atp.Record) side {
+func sideOf(cid *atp.CID, odd atp.OddCID, record atp.Record) side {
 	if cid.IsZero() || len(record) > 0 && cid.Valid() && cid.Codec() == atp.CodecCBOR {
 		return side{record: record}
 	}
-	return side{cid[:], record}
+	return side{cid[:], record, []byte(odd)}
 }
+
+func (s side) isAlias() bool { return len(s.cid) > 0 && s.cid[0] == atp.AliasMark }
 
 func (s side) fullCID() atp.CID {
 	switch {
@@ -206,6 +209,9 @@ func (s side) append(dst []byte, withRecord bool) (_ []byte, flags byte) {
 	}
 	if s.cid != nil {
 		dst, flags = append(dst, s.cid...), flags|sideCID
+		if s.isAlias() {
+			dst = appendSized(dst, s.odd)
+		}
 	}
 	return dst, flags
 }
@@ -290,7 +296,9 @@ func (d *decoder) side(flags byte) (s side) {
 		s.record = d.sized()
 	}
 	if flags&sideCID != 0 {
-		s.cid = d.take(len(atp.CID{}))
+		if s.cid = d.take(len(atp.CID{})); s.isAlias() {
+			s.odd = d.sized()
+		}
 	}
 	return s
 }

@@ -118,7 +118,7 @@ func (p *past) takeBack(e *Entry) error {
 		if err != nil {
 			return err
 		}
-		ops[string(op.path)] = &rawOp{action: op.action, path: bytes.Clone(op.path), old: side{bytes.Clone(op.old.cid), bytes.Clone(op.old.record)}}
+		ops[string(op.path)] = &rawOp{action: op.action, path: bytes.Clone(op.path), old: side{bytes.Clone(op.old.cid), bytes.Clone(op.old.record), bytes.Clone(op.old.odd)}}
 	}
 	return nil
 }
@@ -146,8 +146,8 @@ func storedRecords(copies *store.Copies, copyID uint64, r pathRange) opSeq {
 		op := &rawOp{action: atp.Create}
 		for s, err := range copies.Records(copyID, r.lo, r.hi) {
 			if op.path, op.now = s.Path, (side{record: s.Record}); s.Codec != atp.CodecCBOR || len(s.Record) == 0 {
-				cid := s.CID()
-				op.now.cid = cid[:]
+				cid, odd := s.CID()
+				op.now.cid, op.now.odd = cid[:], []byte(odd)
 			}
 			if !yield(op, err) {
 				return

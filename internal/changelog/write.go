@@ -83,7 +83,7 @@ func (d *Draft) SameHandle() {
 
 func (raw *rawOp) set(op *atp.Op) {
 	raw.action, raw.path = op.Action, append(raw.path[:0], op.Path...)
-	raw.now, raw.old = sideOf(&op.CID, op.Record), sideOf(&op.Prev, op.Old)
+	raw.now, raw.old = sideOf(&op.CID, op.Odd, op.Record), sideOf(&op.Prev, op.OddPrev, op.Old)
 }
 
 // Repaired returns the entry that says that a damaged copy can be read again.

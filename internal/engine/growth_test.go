@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -54,12 +55,18 @@ func (n *oddNet) requireRefused(rkeys ...string) {
 	require.Equal(t, want, listed)
 	require.Equal(t, cids, n.indexed(did))
 
-	held, refused := holdings{}, map[string]bool{}
+	held, refused, odd := holdings{}, map[string]bool{}, map[string]atp.OddCID{}
 	n.eachPart("all", func(part *changelog.Part) {
 		held.apply(t, part)
-		require.NoError(t, part.EachOp(func(op *atp.Op) { refused[op.RKey()] = op.Refused() }))
+		require.NoError(t, part.EachOp(func(op *atp.Op) {
+			require.Equal(t, odd[op.Path], op.OddPrev)
+			refused[op.RKey()], odd[op.Path] = op.Refused(), op.Odd
+		}))
 	})
 	require.Equal(t, cids, held[did])
+	for _, e := range want {
+		require.Equal(t, e.Odd, odd[e.Path])
+	}
 	for rkey, is := range refused {
 		require.Equal(t, slices.Contains(rkeys, rkey), is, rkey)
 	}
@@ -126,6 +133,35 @@ func TestARefusedRecordFreezesNothing(t *testing.T) {
 	n.awaitHead()
 	e, err := n.node.Record(t.Context(), query.RecordRef{DID: n.repo.DID, Path: noteCollection + "/c"})
 	require.True(t, e.Refused(), err)
+}
+
+func TestARecordWithAnyKindOfCIDFreezesNothing(t *testing.T) {
+	const sha512, dagJSON, version0, inline = "\x01\x71\x13\x40", "\x01\xa9\x02\x12\x20", "\x12\x20", "\x01\x71\x00\x01"
+	odd := func(rkey, prefix string) verifytest.Write {
+		w := note(rkey)
+		w.Odd = atp.OddCID(prefix + strings.Repeat(rkey, int(prefix[len(prefix)-1])))
+		return w
+	}
+	n := newOddNet(t)
+	n.repo.Commit(odd("a", sha512), odd("b", version0))
+	n.startWatched(scrubbing)
+	n.requireRefused("a", "b")
+
+	before := n.fetches()
+	n.send(n.repo.Commit(odd("a", inline), verifytest.Delete(noteCollection+"/b"), odd("c", dagJSON)).Frame)
+	n.requireRefused("a", "c")
+	require.Equal(t, before, n.fetches(), "a commit brought each")
+
+	n.repo.Commit(note("a"), odd("c", sha512), odd("d", version0))
+	n.send(n.repo.SyncFrame)
+	n.requireRefused("c", "d")
+
+	n.falsify(n.repo.DID, noteCollection+"/c", falsehood)
+	n.eventually(func() error {
+		e, err := n.node.Record(t.Context(), query.RecordRef{DID: n.repo.DID, Path: noteCollection + "/c"})
+		return unless(err == nil && e.Refused(), "it is not repaired: %v", err)
+	})
+	n.requireRefused("c", "d")
 }
 
 func TestRefusedRecordsComeAndGoByRepairs(t *testing.T) {

@@ -48,8 +48,8 @@ func appendChange(dst []byte, p *changelog.Part, item *changelog.Item) ([]byte, 
 func appendOpJSON(dst []byte, op *atp.Op) []byte {
 	dst = append(append(dst, `{"action":"`...), op.Action.String()...)
 	dst = AppendString(append(dst, `","path":`...), op.Path)
-	dst = appendCID(dst, `,"cid":"`, &op.CID)
-	dst = appendCID(dst, `,"prev":"`, &op.Prev)
+	dst = appendCID(dst, `,"cid":"`, &op.CID, op.Odd)
+	dst = appendCID(dst, `,"prev":"`, &op.Prev, op.OddPrev)
 	dst = AppendRecord(dst, `,"record`, op.Record)
 	dst = AppendRecord(AppendRefused(dst, op), `,"old`, op.Old)
 	return append(dst, '}')
@@ -63,12 +63,11 @@ func appendRev(dst []byte, opening string, rev atp.Rev) []byte {
 	return append(dst, '"')
 }
 
-func appendCID(dst []byte, opening string, cid *atp.CID) []byte {
+func appendCID(dst []byte, opening string, cid *atp.CID, odd atp.OddCID) []byte {
 	if cid.IsZero() {
 		return dst
 	}
-	dst, _ = cid.AppendText(append(dst, opening...))
-	return append(dst, '"')
+	return append(odd.AppendTextOr(append(dst, opening...), cid), '"')
 }
 
 // AppendRecord gives a record that has no JSON form as base64, under the same

@@ -62,7 +62,7 @@ func appendCommit(dst []byte, rev atp.Rev, op *atp.Op) []byte {
 	dst = feed.AppendString(append(dst, `,"rkey":`...), rkey)
 	if op.Action != atp.Delete {
 		dst = feed.AppendRefused(feed.AppendRecord(dst, `,"record`, op.Record), op)
-		dst, _ = op.CID.AppendText(append(dst, `,"cid":"`...))
+		dst = op.Odd.AppendTextOr(append(dst, `,"cid":"`...), &op.CID)
 		dst = append(dst, '"')
 	}
 	return dst

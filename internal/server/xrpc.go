@@ -106,7 +106,7 @@ func (s *Server) getRepoStatus(r *http.Request) (any, error) {
 
 type record struct {
 	URI   string          `json:"uri"`
-	CID   atp.CID         `json:"cid"`
+	CID   string          `json:"cid"`
 	Value json.RawMessage `json:"value"`
 	// CBOR holds a record that has no JSON form. Its value is then empty, so that
 	// one such record does not make a client refuse the page.
@@ -116,7 +116,7 @@ type record struct {
 }
 
 func newRecord(did string, e atp.Entry) record {
-	rec := record{URI: "at://" + did + "/" + e.Path, CID: e.CID, Refused: e.Refused()}
+	rec := record{URI: "at://" + did + "/" + e.Path, CID: e.CIDText(), Refused: e.Refused()}
 	var err error
 	if rec.Value, err = e.Record.AppendJSON(nil); err != nil {
 		rec.Value, rec.CBOR = json.RawMessage("{}"), e.Record
@@ -138,10 +138,10 @@ func (s *Server) getRecord(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cid := entry.CID; cid.IsZero() || q.Get("cid") != "" && q.Get("cid") != cid.String() {
+	if cid := entry.CIDText(); cid == "" || q.Get("cid") != "" && q.Get("cid") != cid {
 		return nil, refuse("RecordNotFound", "there is no such record")
 	} else if entry.Refused() {
-		return nil, refuse("RecordRefused", "the record "+cid.String()+" is over 1 MiB, or its hash is not SHA-256, so the mirror does not keep its content")
+		return nil, refuse("RecordRefused", "the record "+cid+" is over 1 MiB, or has an unusual kind of CID, so the mirror does not keep its content")
 	}
 	return newRecord(ref.DID, entry), nil
 }

@@ -16,7 +16,7 @@ func (v View) Checked(s *actor.State) iter.Seq2[atp.Entry, error] {
 		var tree verify.RootBuilder
 		for e, err := range v.Records(s.Copy, "", "", false) {
 			if err == nil {
-				if err = tree.Add(e.Path, e.CID); err != nil {
+				if err = tree.AddEntry(e); err != nil {
 					err = fmt.Errorf("%w: the records form no tree: %s", ErrCorrupt, err.Error())
 				}
 			}

@@ -17,6 +17,7 @@ import (
 // A codec may be zero too. If such a record could itself be taken for a CID, it follows escapedZero, which is no codec.
 //
 // From version.Seventh, a refused record is refusedMark and its CID, and one that is not mirrored and whose hash is not SHA-256 is otherHashMark and its CID.
+// Those CIDs may have any length.
 const escapedZero, refusedMark, otherHashMark = 0x80, 0x81, 0x82
 
 func isCID(b []byte) bool { return len(b) == len(atp.CID{}) && atp.CID(b).Valid() }
@@ -31,7 +32,7 @@ func NeedsSeventh(e atp.Entry) bool {
 // Unescaped is the other reading of an entry that has only a CID: before there was an escape, those bytes
 // may have been a record. Only a signed tree can tell which reading is right.
 func Unescaped(e atp.Entry) atp.Entry {
-	if e.Record != nil || e.CID.IsZero() {
+	if e.Record != nil || !e.CID.Valid() {
 		return e
 	}
 	record := bytes.Clone(e.CID[:])
@@ -40,7 +41,7 @@ func Unescaped(e atp.Entry) atp.Entry {
 
 func storedLen(e atp.Entry) int {
 	if len(e.Record) == 0 {
-		return 1 + len(e.CID)
+		return 1 + max(len(e.CID), len(e.Odd))
 	}
 	return 1 + len(e.Record)
 }
@@ -48,9 +49,9 @@ func storedLen(e atp.Entry) int {
 func appendStored(dst []byte, e atp.Entry) []byte {
 	switch {
 	case e.Refused():
-		return append(append(dst, refusedMark), e.CID[:]...)
+		return append(append(dst, refusedMark), e.Odd.Or(&e.CID)...)
 	case e.Record == nil && !e.CID.Valid():
-		return append(append(dst, otherHashMark), e.CID[:]...)
+		return append(append(dst, otherHashMark), e.Odd.Or(&e.CID)...)
 	case e.Record == nil:
 		return append(append(dst, 0), e.CID[:]...)
 	case needsEscape(e):
@@ -62,20 +63,21 @@ func appendStored(dst []byte, e atp.Entry) []byte {
 // storedOf reads a stored form, which is never empty. The record is nil if only its CID is kept.
 func storedOf(r kv.Row) Stored {
 	s := Stored{Path: r.Key, Codec: r.Value[0], Record: r.Value[1:]}
-	switch sized := len(s.Record) == len(atp.CID{}); {
+	switch {
 	case s.Codec == escapedZero:
 		s.Codec = 0
-	case s.Codec == refusedMark && sized:
-		s.Record, s.cid = atp.Record{}, (*atp.CID)(s.Record)
-	case s.Codec == otherHashMark && sized, s.Codec == 0 && isCID(s.Record):
-		s.Record, s.cid = nil, (*atp.CID)(s.Record)
+	case s.Codec == refusedMark:
+		s.Record, s.cid = atp.Record{}, s.Record
+	case s.Codec == otherHashMark, s.Codec == 0 && isCID(s.Record):
+		s.Record, s.cid = nil, s.Record
 	}
 	return s
 }
 
 func entryOf(r kv.Row) atp.Entry {
 	s := storedOf(r)
-	return atp.Entry{Path: string(r.Key), CID: s.CID(), Record: s.Record}
+	cid, odd := s.CID()
+	return atp.Entry{Path: string(r.Key), CID: cid, Record: s.Record, Odd: odd}
 }
 
 // Packer writes a sorted run of records into a copy.

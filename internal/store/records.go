@@ -17,7 +17,7 @@ func (w *Writes) PutOp(copyID uint64, op atp.Op) {
 	var value []byte
 	k := w.Shard.Key(kv.TagRow).U64(copyID).Str(op.Path)
 	if op.Action != atp.Delete {
-		value = summedRow(k[len(k)-len(op.Path):], atp.Entry{CID: op.CID, Record: op.Record})
+		value = summedRow(k[len(k)-len(op.Path):], op.Entry())
 	}
 	w.Set(k, value)
 }

@@ -20,15 +20,15 @@ type Stored struct {
 	Codec  byte
 	Record atp.Record
 
-	cid *atp.CID // if the record does not give it
+	cid []byte // if the record does not give it
 }
 
 // CID computes it.
-func (s *Stored) CID() atp.CID {
+func (s *Stored) CID() (atp.CID, atp.OddCID) {
 	if s.cid != nil {
-		return *s.cid
+		return atp.CIDOf(s.cid)
 	}
-	return atp.SumCID(s.Codec, s.Record)
+	return atp.SumCID(s.Codec, s.Record), ""
 }
 
 // Copies reads many repos for a reader that passes their records on. It keeps its

@@ -170,7 +170,7 @@ func appendOp(b []byte, op *atp.Op) []byte {
 	if op.Action == atp.Delete {
 		return append(b, `"}}`...)
 	}
-	b, _ = op.CID.AppendText(append(b, `","cid":"`...))
+	b = op.Odd.AppendTextOr(append(b, `","cid":"`...), &op.CID)
 	return append(appendRecord(append(b, '"'), op), "}}"...)
 }
 

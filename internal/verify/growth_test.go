@@ -150,7 +150,7 @@ func TestATreeNodeOfANewFormIsNamedAsSuch(t *testing.T) {
 	longLink := cbor.Tag{Number: 42, Content: append([]byte("\x00\x01\x71\x13\x40"), make([]byte, 64)...)}
 	for _, node := range []object{
 		{"e": []any{entry}, "l": nil, "n": 1},
-		{"e": []any{object{"k": entry["k"], "p": 0, "t": nil, "v": longLink}}, "l": nil},
+		{"e": []any{object{"k": entry["k"], "p": 0, "t": longLink, "v": entry["v"]}}, "l": nil},
 	} {
 		root := atp.SumCID(atp.CodecCBOR, vt.Encode(node))
 		_, err := collect(open(t, verify.Spool{}, vt.CAR(root, map[atp.CID][]byte{root: vt.Encode(node)})), root)

@@ -92,7 +92,7 @@ func readOps(encoded []byte) ([]atp.Op, error) {
 			return nil, flaw.Incomplete("%s of %.80q has no prev", op.Action, op.Path)
 		}
 		for ; i < len(ops) && ops[i].Path == op.Path; i++ {
-			op.CID = ops[i].CID
+			op.CID, op.Odd = ops[i].CID, ops[i].Odd
 		}
 		if op.Action = actionOf(&op); op.CID != op.Prev {
 			net = append(net, op)
@@ -115,9 +115,9 @@ func readOp(in *dagcbor.Reader, op *atp.Op) {
 	for n := in.Len(dagcbor.Map); n > 0 && in.Err() == nil; n-- {
 		switch string(in.Text()) {
 		case "cid":
-			op.CID = readOptionalCID(in)
+			op.CID, op.Odd = readOptionalCID(in)
 		case "prev":
-			op.Prev = readOptionalCID(in)
+			op.Prev, op.OddPrev = readOptionalCID(in)
 		case "path":
 			op.Path = string(in.Text())
 		case "action":
@@ -133,15 +133,11 @@ func readOp(in *dagcbor.Reader, op *atp.Op) {
 	}
 }
 
-func readOptionalCID(in *dagcbor.Reader) atp.CID {
-	cid := (*atp.CID)(in.LinkOrNull())
-	if cid == nil {
-		return atp.CID{}
+func readOptionalCID(in *dagcbor.Reader) (atp.CID, atp.OddCID) {
+	if in.Null() {
+		return atp.CID{}, ""
 	}
-	if !cid.WellFormed() {
-		in.Fail(dagcbor.ErrType)
-	}
-	return *cid
+	return atp.CIDOf(atp.ReadAnyLink(in))
 }
 
 // prover holds the working memory of one proof.
@@ -230,7 +226,7 @@ func (p *prover) undo(op *atp.Op) error {
 		prev = nil
 	}
 	p.keys = append(p.keys, op.Path...)
-	held, err := p.tree.Set(p.keys[len(p.keys)-len(op.Path):], prev)
+	held, err := p.tree.Set(p.keys[len(p.keys)-len(op.Path):], prev, op.OddPrev)
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ const (
 )
 
 const (
-	entryBytes    = 80 // of an atp.Entry
+	entryBytes    = 96 // of an atp.Entry
 	pathSlabBytes = 4 << 10
 )
 
@@ -37,8 +37,8 @@ type walk struct {
 		buf []byte
 	}
 	// Entries whose records are yet to be looked for, so that it can be done for many at once.
-	duePaths []string
-	dueCIDs  []atp.CID
+	due     []dueEntry
+	dueCIDs []atp.CID
 
 	record   []byte
 	paths    strings.Builder // paths are cut from slabs, to save an allocation each
@@ -49,6 +49,11 @@ type walk struct {
 	kept      []atp.Entry
 	keptBytes int64
 	keptRoot  atp.CID // none unless kept is whole
+}
+
+type dueEntry struct {
+	path string
+	odd  atp.OddCID
 }
 
 var walks = sync.Pool{New: func() any { return new(walk) }}
@@ -131,13 +136,13 @@ func (w *walk) Leave(depth int) {
 }
 
 // Entry implements mst.Visitor.
-func (w *walk) Entry(key []byte, value *atp.CID) error {
+func (w *walk) Entry(key []byte, value *atp.CID, odd atp.OddCID) error {
 	if w.fn == nil {
 		if ref, err := w.x.blocks.Find(value); err != nil || ref.Found() {
 			return err
 		}
 	}
-	w.duePaths, w.dueCIDs = append(w.duePaths, w.path(key)), append(w.dueCIDs, *value)
+	w.due, w.dueCIDs = append(w.due, dueEntry{w.path(key), odd}), append(w.dueCIDs, *value)
 	if w.fn != nil && len(w.dueCIDs) < spool.Batch {
 		return nil
 	}
@@ -145,24 +150,24 @@ func (w *walk) Entry(key []byte, value *atp.CID) error {
 }
 
 func (w *walk) yieldDue() error {
-	paths, cids := w.duePaths, w.dueCIDs
-	if w.duePaths, w.dueCIDs = paths[:0], cids[:0]; len(cids) > 1 {
+	due, cids := w.due, w.dueCIDs
+	if w.due, w.dueCIDs = due[:0], cids[:0]; len(cids) > 1 {
 		w.x.blocks.Warm(cids)
 	}
-	for i, path := range paths {
-		if err := w.yield(path, &cids[i]); err != nil {
+	for i, e := range due {
+		if err := w.yield(e.path, &cids[i], e.odd); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w *walk) yield(path string, value *atp.CID) error {
+func (w *walk) yield(path string, value *atp.CID, odd atp.OddCID) error {
 	ref, err := w.x.blocks.Find(value)
 	if err != nil {
 		return err
 	}
-	e := atp.Entry{Path: path, CID: *value}
+	e := atp.Entry{Path: path, CID: *value, Odd: odd}
 	switch {
 	case ref.Found():
 		e.Record, err = w.x.blocks.Block(ref, &w.record)
@@ -181,7 +186,7 @@ func (w *walk) yield(path string, value *atp.CID) error {
 	if w.fn == nil {
 		return nil
 	}
-	if w.keptBytes += int64(entryBytes + len(e.Path)); !ref.Found() {
+	if w.keptBytes += int64(entryBytes + len(e.Path) + len(odd)); !ref.Found() {
 		w.keptBytes += int64(len(e.Record))
 	}
 	if w.keeping() {

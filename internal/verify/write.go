@@ -28,7 +28,7 @@ func WriteExport(w io.Writer, commitBlock []byte, entries iter.Seq2[atp.Entry, e
 			err = flaw.Malformed("there is no record at %s", e.Path)
 		}
 		if err == nil {
-			err = tree.Add(e.Path, e.CID)
+			err = tree.AddEntry(e)
 		}
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
@@ -102,6 +103,21 @@ func badSourceStories() []story {
 		m.with(func() { m.hosts[0].fails["subscribeRepos"], m.hosts[0].hangsUp = 0, false })
 		time.Sleep(10 * time.Second)
 		m.keepsUp(60, func() {})
+	}}, {"the relay is down, and a host sends messages of unknown types", func(m *mirror) {
+		m.load()
+		m.stopTheRelay()
+		m.keepsUp(60, func() {})
+		listings := func() (count int) {
+			m.with(func() { count = m.hosts[0].asked["listRepos"] })
+			return count
+		}
+		before := listings()
+		m.keepsUp(60, func() {
+			for _, factor := range []atp.Seq{0, 1, 1 << 40} {
+				m.send(func(seq atp.Seq) []byte { return verifytest.Frame("#cursor", map[string]any{"seq": seq * factor}) }, m.hosts[0])
+			}
+		})
+		require.Equal(m.t, before, listings(), "they were taken for a loss")
 	}}, {"a signal is forged", func(m *mirror) {
 		m.loadBySignal()
 		m.with(func() {

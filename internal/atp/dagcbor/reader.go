@@ -42,8 +42,11 @@ const (
 	float64Head = 0xfb
 )
 
+// LinkTag starts every link.
+const LinkTag = "\xd8\x2a"
+
 // LinkPrefix comes before the 36 bytes of a CID: tag 42, a byte string of 37, and a zero.
-const LinkPrefix = "\xd8\x2a\x58\x25\x00"
+const LinkPrefix = LinkTag + "\x58\x25\x00"
 
 // Reasons for a Reader to stop.
 var (

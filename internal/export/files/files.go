@@ -167,7 +167,7 @@ func (w *worker) take(item changelog.Item) error {
 		w.records.add(0, did)
 		w.records.add(1, w.keep(append(w.text, collection...)))
 		w.records.add(2, w.keep(append(w.text, rkey...)))
-		withCID, _ := op.CID.AppendText(w.text)
+		withCID := op.Odd.AppendTextOr(w.text, &op.CID)
 		w.records.add(3, w.keep(withCID))
 		var asJSON, asCBOR []byte = nil, op.Record
 		if withJSON, err := op.Record.AppendJSON(w.text); err == nil {

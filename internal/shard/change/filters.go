@@ -101,7 +101,7 @@ func (p *Prepared) Refilter(did string, base *actor.State) (Update, error) {
 func (p *Prepared) drop(did string, base *actor.State, copyID uint64) (actor.Counts, error) {
 	packed, err := p.Pack(copyID, func(fn func(atp.Entry) error) error {
 		return p.shard.StoredOps(base, atp.Create)(func(op atp.Op) error {
-			return fn(atp.Entry{Path: op.Path, CID: op.CID, Record: op.Record})
+			return fn(op.Entry())
 		})
 	})
 	deletes := func(fn func(atp.Op) error) error {

@@ -110,7 +110,7 @@ func diff(ctx context.Context, from iter.Seq2[atp.Entry, error], to func(func(at
 		if old, err, more = next(); was.CID == e.CID {
 			return nil
 		}
-		return fn(atp.Op{Action: atp.Update, Path: e.Path, CID: e.CID, Record: e.Record, Prev: was.CID, Old: was.Record})
+		return fn(atp.Op{Action: atp.Update, Path: e.Path, CID: e.CID, Record: e.Record, Prev: was.CID, Old: was.Record, Odd: e.Odd, OddPrev: was.Odd})
 	})
 	if walked != nil {
 		return walked
@@ -119,11 +119,11 @@ func diff(ctx context.Context, from iter.Seq2[atp.Entry, error], to func(func(at
 }
 
 func created(e atp.Entry) atp.Op {
-	return atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record}
+	return atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record, Odd: e.Odd}
 }
 
 func deleted(e atp.Entry) atp.Op {
-	return atp.Op{Action: atp.Delete, Path: e.Path, Prev: e.CID, Old: e.Record}
+	return atp.Op{Action: atp.Delete, Path: e.Path, Prev: e.CID, Old: e.Record, OddPrev: e.Odd}
 }
 
 // held reads the whole copy that a change starts from. A damaged one gets here

@@ -40,7 +40,7 @@ func (p *Prepared) asKept(e atp.Entry) atp.Entry {
 // once more, so that one which an app or bad memory has changed since it was verified gets no sound checksum.
 func (p *Prepared) CheckOps(ops []atp.Op) error {
 	for i := range ops {
-		e := p.asKept(atp.Entry{Path: ops[i].Path, CID: ops[i].CID, Record: ops[i].Record})
+		e := p.asKept(ops[i].Entry())
 		if len(e.Record) > 0 && atp.SumCID(e.CID.Codec(), e.Record) != e.CID {
 			return fmt.Errorf("the record %.80q has changed in memory since it was verified; an app must not write to an op's bytes", e.Path)
 		} else if err := p.storable(e); err != nil {

@@ -89,17 +89,17 @@ func (j *Job) goBack(x *verify.Export, head verify.Commit, state *actor.State) e
 
 // wayBack finds the nearest tree after held that is complete in x. undo gives,
 // for each path that may differ, the CID that it has in held, or none.
-func wayBack(x *verify.Export, held atp.CID, onward map[atp.CID][]treeStep) (root atp.CID, undo map[string]atp.CID, err error) {
+func wayBack(x *verify.Export, held atp.CID, onward map[atp.CID][]treeStep) (root atp.CID, undo map[string]atp.Entry, err error) {
 	reached := map[atp.CID]treeStep{held: {}}
 	for queue := []atp.CID{held}; len(queue) > 0; queue = queue[1:] {
 		root = queue[0]
 		if whole, err := x.Complete(root); errors.Is(err, verify.ErrDisk) {
 			return root, nil, err
 		} else if whole && err == nil {
-			undo = map[string]atp.CID{}
+			undo = map[string]atp.Entry{}
 			for at := root; at != held; at = reached[at].from {
 				for _, op := range reached[at].ops {
-					undo[op.Path] = op.Prev
+					undo[op.Path] = op.OldEntry()
 				}
 			}
 			return root, undo, nil
@@ -114,7 +114,7 @@ func wayBack(x *verify.Export, held atp.CID, onward map[atp.CID][]treeStep) (roo
 }
 
 // restore writes the held revision as a new copy, with no change for the apps.
-func (j *Job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo map[string]atp.CID, state *actor.State) change.Bulk {
+func (j *Job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo map[string]atp.Entry, state *actor.State) change.Bulk {
 	s := j.shard
 	return j.mending(state, func(p *change.Prepared, base *actor.State) (change.Update, error) {
 		commit := base.Commit
@@ -131,23 +131,26 @@ func (j *Job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 
 // undone passes fn the entries under root with undo applied. A record that the
 // host has replaced comes from our own copy, or with luck from among x's blocks.
-func (s *Shard) undone(x *verify.Export, root atp.CID, undo map[string]atp.CID, base *actor.State, keeps func(path string) bool, fn func(atp.Entry) error) error {
-	own := func(path string) (atp.Entry, error) { return s.View.Signed(base.Copy, path, undo[path], nil) } // Its CID is computed from its bytes.
-	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(undo)), func(path string) bool { return undo[path].IsZero() })
+func (s *Shard) undone(x *verify.Export, root atp.CID, undo map[string]atp.Entry, base *actor.State, keeps func(path string) bool, fn func(atp.Entry) error) error {
+	own := func(path string) (atp.Entry, error) { return s.View.Signed(base.Copy, path, undo[path].CID, nil) } // Its CID is computed from its bytes.
+	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(undo)), func(path string) bool { return undo[path].CID.IsZero() })
 	notOurs := map[string]atp.Entry{}
 	for _, path := range paths {
 		held, readErr := own(path)
-		if held.CID == undo[path] {
+		if held.CID == undo[path].CID {
 			continue
 		}
-		record, err := x.Block(undo[path])
+		e, err := undo[path], error(nil)
+		if e.Record = (atp.Record{}); e.CID.Valid() { // Any other is refused, so nothing of it can be lost.
+			e.Record, err = x.Block(e.CID)
+		}
 		if err != nil && keeps(path) {
 			if pebbledb.IsBadFile(readErr) {
 				return fmt.Errorf("%w: %s: %w", errRecordLost, path, readErr)
 			}
 			return fmt.Errorf("%w: %s", errRecordLost, path)
 		}
-		notOurs[path] = atp.Entry{Path: path, CID: undo[path], Record: record}
+		notOurs[path] = e
 	}
 	restoreWhile := func(while func(path string) bool) error {
 		for ; len(paths) > 0 && while(paths[0]); paths = paths[1:] {

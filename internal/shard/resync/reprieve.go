@@ -38,7 +38,7 @@ func (s *Shard) Reprieve(ctx context.Context, did string) bool {
 		return nil
 	}
 	var tree verify.RootBuilder
-	if walk(func(e atp.Entry) error { return tree.Add(e.Path, e.CID) }) != nil || tree.Root() != state.Root || !state.Damaged && !misread {
+	if walk(func(e atp.Entry) error { return tree.AddEntry(e) }) != nil || tree.Root() != state.Root || !state.Damaged && !misread {
 		return false
 	}
 	return s.RunBulk(ctx, change.Bulk{
@@ -60,7 +60,7 @@ func rewrite(p *change.Prepared, did string, base *actor.State, commit string, w
 	var tree verify.RootBuilder
 	copyID := p.NewID()
 	packed, err := p.Pack(copyID, func(fn func(atp.Entry) error) error {
-		return walk(func(e atp.Entry) error { return errors.Join(tree.Add(e.Path, e.CID), fn(e)) })
+		return walk(func(e atp.Entry) error { return errors.Join(tree.AddEntry(e), fn(e)) })
 	})
 	if err != nil {
 		return nil, err

@@ -94,7 +94,7 @@ func (r *Reader) Next(maxOffset int64) (Block, error) {
 		case checkable:
 			return r.hashLarge(start, more)
 		case atp.CIDLen(start) == 0:
-			return Block{}, flaw.Malformed("CAR section ending at byte %d lacks a version 1 CID", r.offset+more)
+			return Block{}, flaw.Malformed("CAR section ending at byte %d lacks a CID", r.offset+more)
 		}
 		if err := r.pass(io.Discard, more); err != nil {
 			return Block{}, err

@@ -26,11 +26,18 @@ type openNode struct {
 	entries []byte
 	lastKey []byte
 	value   atp.CID // of the last entry
+	odd     atp.OddCID
 	left    atp.CID
 }
 
-// Add takes the next entry. After an error the builder's root means nothing.
+// Add is AddEntry for a CID that is no alias.
 func (b *Builder) Add(key string, value atp.CID) error {
+	return b.AddEntry(atp.Entry{Path: key, CID: value})
+}
+
+// AddEntry takes the next entry. After an error the builder's root means nothing.
+func (b *Builder) AddEntry(e atp.Entry) error {
+	key := e.Path
 	if key <= string(b.key) || len(key) > MaxKeyBytes {
 		return fmt.Errorf("tree key %.80q is too long or does not follow %.80q", key, b.key)
 	}
@@ -50,7 +57,7 @@ func (b *Builder) Add(key string, value atp.CID) error {
 	n.attach(b.closeBelow(layer))
 	n.entries = appendKey(n.entries, n.lastKey, b.key)
 	n.lastKey = append(n.lastKey[:0], key...)
-	n.value = value
+	n.value, n.odd = e.CID, e.Odd
 	n.count++
 	return nil
 }
@@ -94,7 +101,7 @@ func (n *openNode) attach(subtree atp.CID) {
 	if n.count == 0 {
 		n.left = subtree
 	} else {
-		n.entries = appendLinks(n.entries, linkTo(&subtree), &n.value)
+		n.entries = appendLinks(n.entries, linkTo(&subtree), &n.value, n.odd)
 	}
 }
 

@@ -41,7 +41,7 @@ func (s *store) Enter(cid *atp.CID, _ int) ([]byte, error) {
 	return nil, flaw.ErrIncomplete
 }
 
-func (s *store) Entry(key []byte, value *atp.CID) error {
+func (s *store) Entry(key []byte, value *atp.CID, _ atp.OddCID) error {
 	s.entries[string(key)] = *value
 	return nil
 }
@@ -123,11 +123,11 @@ func TestCommitProofVectors(t *testing.T) {
 		var p Partial
 		p.Reset(v.RootAfterCommit, s.find)
 		for _, key := range v.Dels {
-			_, err := p.Set([]byte(key), &v.LeafValue)
+			_, err := p.Set([]byte(key), &v.LeafValue, "")
 			require.NoError(t, err, v.Comment)
 		}
 		for _, key := range v.Adds {
-			_, err := p.Set([]byte(key), nil)
+			_, err := p.Set([]byte(key), nil, "")
 			require.NoError(t, err, v.Comment)
 		}
 		root, err := p.Root()
@@ -154,7 +154,7 @@ func TestEditsAgreeWithRebuildAndIndigo(t *testing.T) {
 					value = nil
 					delete(c, key)
 				}
-				old, err := p.Set([]byte(key), value)
+				old, err := p.Set([]byte(key), value, "")
 				require.NoError(t, err)
 				require.True(t, existed == (old != nil) && (old == nil || *old == want), "seed %d", seed)
 			}
@@ -233,7 +233,7 @@ func TestIllegalTreesAreRefused(t *testing.T) {
 	// Removing b1 would leave a legal tree, but b1 was never in a legal place.
 	var p Partial
 	p.Reset(*s.node(s.node(c0), b1), s.find)
-	_, err := p.Set([]byte(b1.(string)), nil)
+	_, err := p.Set([]byte(b1.(string)), nil, "")
 	require.ErrorIs(t, err, flaw.ErrMalformed)
 }
 
@@ -278,7 +278,7 @@ func FuzzNode(f *testing.F) {
 		for _, value := range []*atp.CID{nil, &leaf} {
 			var p Partial
 			p.Reset(root, s.find)
-			if _, err := p.Set([]byte(key), value); err == nil {
+			if _, err := p.Set([]byte(key), value, ""); err == nil {
 				_, _ = p.Root()
 			}
 		}

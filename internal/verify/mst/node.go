@@ -55,6 +55,7 @@ type node struct {
 type entry struct {
 	key   []byte
 	value *atp.CID
+	odd   atp.OddCID
 	right child
 }
 
@@ -109,7 +110,7 @@ func (n *node) decode(block []byte, layer int, s span, keys []byte) ([]byte, err
 		in.Expect("\x61t")
 		right := readChild(&in)
 		in.Expect("\x61v")
-		value := (*atp.CID)(in.Link())
+		value, odd := readValue(&in)
 		if in.Err() != nil {
 			break
 		}
@@ -119,9 +120,6 @@ func (n *node) decode(block []byte, layer int, s span, keys []byte) ([]byte, err
 		}
 		if int(shared)+len(suffix) > MaxKeyBytes {
 			return keys, flaw.Limit("tree key is longer than %d bytes", MaxKeyBytes)
-		}
-		if !value.WellFormed() {
-			return keys, flaw.Malformed("tree links to a record by a kind of CID that is not supported")
 		}
 		start := len(keys)
 		keys = append(append(keys, last[:shared]...), suffix...)
@@ -134,7 +132,7 @@ func (n *node) decode(block []byte, layer int, s span, keys []byte) ([]byte, err
 			return keys, flaw.Malformed("tree key %.80q of layer %d is in layer %d", last, got, layer)
 		}
 		children = children || right.cid != nil
-		n.entries = append(n.entries, entry{last, value, right})
+		n.entries = append(n.entries, entry{last, value, odd, right})
 	}
 	in.Expect("\x61l")
 	n.layer, n.left = layer, readChild(&in)
@@ -152,6 +150,16 @@ func (n *node) decode(block []byte, layer int, s span, keys []byte) ([]byte, err
 }
 
 var errTooDeep = flaw.Limit("tree has more than %d layers", MaxLayers)
+
+func readValue(in *dagcbor.Reader) (*atp.CID, atp.OddCID) {
+	other := *in
+	if cid := (*atp.CID)(in.Link()); cid != nil && cid.WellFormed() {
+		return cid, ""
+	}
+	*in = other
+	alias, odd := atp.CIDOf(atp.ReadAnyLink(in))
+	return &alias, odd
+}
 
 func readChild(in *dagcbor.Reader) child {
 	cid := (*atp.CID)(in.LinkOrNull())
@@ -174,9 +182,9 @@ func appendKey(dst, last, key []byte) []byte {
 	return dagcbor.AppendHead(dst, dagcbor.Uint, uint64(shared))
 }
 
-func appendLinks(dst []byte, right, value *atp.CID) []byte {
+func appendLinks(dst []byte, right, value *atp.CID, odd atp.OddCID) []byte {
 	dst = dagcbor.AppendLink(append(dst, "\x61t"...), (*[36]byte)(right))
-	return dagcbor.AppendLink(append(dst, "\x61v"...), (*[36]byte)(value))
+	return odd.AppendLinkOr(append(dst, "\x61v"...), value)
 }
 
 func appendNodeTail(dst []byte, left *atp.CID) []byte {

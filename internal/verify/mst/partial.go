@@ -39,7 +39,7 @@ func (t *Partial) Reset(root atp.CID, blocks func(*atp.CID) []byte) {
 
 // Set makes key hold value, or removes it if value is nil, and returns what it held, or nil.
 // After an error the tree means nothing.
-func (t *Partial) Set(key []byte, value *atp.CID) (old *atp.CID, err error) {
+func (t *Partial) Set(key []byte, value *atp.CID, odd atp.OddCID) (old *atp.CID, err error) {
 	if t.layer == anyLayer && !t.root.absent() {
 		if err := t.load(&t.root, anyLayer, span{}); err != nil {
 			return nil, err
@@ -57,7 +57,7 @@ func (t *Partial) Set(key []byte, value *atp.CID) (old *atp.CID, err error) {
 			t.root = child{node: above}
 		}
 	}
-	return t.set(&t.root, t.layer, span{}, entry{key: key, value: value}, layer)
+	return t.set(&t.root, t.layer, span{}, entry{key: key, value: value, odd: odd}, layer)
 }
 
 // set applies e, whose key belongs to keyLayer, under c.
@@ -74,7 +74,7 @@ func (t *Partial) set(c *child, layer int, s span, e entry, keyLayer int) (old *
 	case keyLayer < layer:
 		old, err = t.set(gap, layer-1, gapSpan, e, keyLayer)
 	case found && e.value != nil:
-		old, n.entries[i].value = n.entries[i].value, e.value
+		old, n.entries[i].value, n.entries[i].odd = n.entries[i].value, e.value, e.odd
 	case found:
 		old = n.entries[i].value
 		*gap, err = t.join(*gap, n.entries[i].right, layer-1, gapSpan, n.within(s, i+1))
@@ -172,7 +172,7 @@ func (t *Partial) seal(c *child) {
 	t.block = appendNodeHead(t.block[:0], len(n.entries))
 	var last []byte
 	for _, e := range n.entries {
-		t.block = appendLinks(appendKey(t.block, last, e.key), e.right.cid, e.value)
+		t.block = appendLinks(appendKey(t.block, last, e.key), e.right.cid, e.value, e.odd)
 		last = e.key
 	}
 	t.block = appendNodeTail(t.block, n.left.cid)

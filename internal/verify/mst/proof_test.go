@@ -25,7 +25,7 @@ func undo(root atp.CID, blocks func(*atp.CID) []byte, deleted, created []string)
 		if i >= len(deleted) {
 			value = nil
 		}
-		if old, err := p.Set([]byte(key), value); err != nil {
+		if old, err := p.Set([]byte(key), value, ""); err != nil {
 			return atp.CID{}, err
 		} else if (old == nil) == (value == nil) {
 			return atp.CID{}, fmt.Errorf("the tree does not show the change of %s", key)

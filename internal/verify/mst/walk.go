@@ -8,7 +8,7 @@ type Visitor interface {
 	// the same depth. A nil block skips the subtree.
 	Enter(cid *atp.CID, depth int) ([]byte, error)
 	// Entry takes the next entry in key order. The arguments are valid during the call.
-	Entry(key []byte, value *atp.CID) error
+	Entry(key []byte, value *atp.CID, odd atp.OddCID) error
 	// Leave says that everything under the node last entered at depth has been visited.
 	Leave(depth int)
 }
@@ -52,7 +52,7 @@ func (w *Walker) walk(cid *atp.CID, v Visitor, depth, layer int, s span) error {
 			v.Leave(depth)
 			return nil
 		}
-		if err := v.Entry(n.entries[i].key, n.entries[i].value); err != nil {
+		if err := v.Entry(n.entries[i].key, n.entries[i].value, n.entries[i].odd); err != nil {
 			return err
 		}
 	}

@@ -42,9 +42,9 @@ func (c *Commit) Frame(seq atp.Seq) []byte { return Frame("#commit", c.Body(seq)
 func (c *Commit) Body(seq atp.Seq) map[string]any {
 	ops := []any{}
 	for _, op := range c.Ops {
-		fields := map[string]any{"action": op.Action.String(), "path": op.Path, "cid": Link(op.CID)}
+		fields := map[string]any{"action": op.Action.String(), "path": op.Path, "cid": anyLink(op.CID, op.Odd)}
 		if !op.Prev.IsZero() {
-			fields["prev"] = Link(op.Prev)
+			fields["prev"] = anyLink(op.Prev, op.OddPrev)
 		}
 		ops = append(ops, fields)
 	}
@@ -60,6 +60,13 @@ func (c *Commit) Body(seq atp.Seq) map[string]any {
 		body["prevData"] = Link(c.PrevData)
 	}
 	return body
+}
+
+func anyLink(cid atp.CID, odd atp.OddCID) any {
+	if odd == "" {
+		return Link(cid)
+	}
+	return cbor.RawMessage(odd.AppendLinkOr(nil, &cid))
 }
 
 // SyncFrame returns a #sync for the latest commit.

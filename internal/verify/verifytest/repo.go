@@ -38,6 +38,7 @@ type Repo struct {
 	nodes   map[atp.CID][]byte // of the current tree
 	blocks  map[atp.CID][]byte // every record ever written
 	born    map[atp.CID]atp.Rev
+	odd     map[atp.CID]atp.OddCID // by alias
 }
 
 // NewRepo returns a repo without a commit. Its first Commit has no since and no prevData.
@@ -49,6 +50,7 @@ func NewRepo(did string) *Repo {
 		records: map[string]atp.CID{},
 		blocks:  map[atp.CID][]byte{},
 		born:    map[atp.CID]atp.Rev{},
+		odd:     map[atp.CID]atp.OddCID{},
 	}
 }
 
@@ -70,6 +72,8 @@ type Write struct {
 	Codec *byte
 	// Hash, unless 0, replaces the code of SHA-256 there.
 	Hash byte
+	// Odd, unless empty, replaces the whole CID.
+	Odd atp.OddCID
 }
 
 // Put creates or updates a record. Its value is an atp.Record, or anything that Encode takes.
@@ -91,11 +95,15 @@ func (r *Repo) Commit(writes ...Write) *Commit {
 	c := &Commit{Since: before.Rev, PrevData: before.Data, Blocks: map[atp.CID][]byte{}}
 	for _, w := range writes {
 		op := atp.Op{Action: atp.Delete, Path: w.Path, Prev: r.records[w.Path], Record: w.Record}
-		op.Old = r.blocks[op.Prev]
+		op.Old, op.OddPrev = r.blocks[op.Prev], r.odd[op.Prev]
 		switch {
 		case w.Record != nil:
 			op.Action, op.CID = atp.Update, atp.SumCID(*cmp.Or(w.Codec, new(atp.CodecCBOR)), w.Record)
-			if op.CID[2] = cmp.Or(w.Hash, op.CID[2]); op.Prev.IsZero() {
+			if op.CID[2] = cmp.Or(w.Hash, op.CID[2]); w.Odd != "" {
+				op.CID, op.Odd = atp.CIDOf([]byte(w.Odd))
+				r.odd[op.CID] = op.Odd
+			}
+			if op.Prev.IsZero() {
 				op.Action = atp.Create
 			}
 			r.records[w.Path], r.blocks[op.CID], c.Blocks[op.CID] = op.CID, w.Record, w.Record
@@ -127,7 +135,7 @@ func (r *Repo) rebuildLocked(added map[atp.CID][]byte) atp.CID {
 		}
 	}}
 	for _, path := range r.paths {
-		check(tree.Add(path, r.records[path]))
+		check(tree.AddEntry(atp.Entry{Path: path, CID: r.records[path], Odd: r.odd[r.records[path]]}))
 	}
 	return tree.Root()
 }
@@ -146,7 +154,7 @@ func (r *Repo) addProofLocked(path string, proof map[atp.CID][]byte) {
 		end++
 	}
 	for _, near := range r.paths[max(i-1, 0):min(end, len(r.paths))] {
-		must(tree.Set([]byte(near), &atp.CID{}))
+		must(tree.Set([]byte(near), &atp.CID{}, ""))
 	}
 }
 
@@ -205,7 +213,7 @@ func (r *Repo) Clone() *Repo {
 	defer r.mu.Unlock()
 	return &Repo{
 		DID: r.DID, key: r.key, rev: r.rev, head: r.head, paths: r.paths, nodes: r.nodes,
-		records: maps.Clone(r.records), blocks: maps.Clone(r.blocks), born: maps.Clone(r.born),
+		records: maps.Clone(r.records), blocks: maps.Clone(r.blocks), born: maps.Clone(r.born), odd: maps.Clone(r.odd),
 	}
 }
 
@@ -230,7 +238,7 @@ func (r *Repo) Entries() []atp.Entry {
 	defer r.mu.Unlock()
 	var entries []atp.Entry
 	for _, path := range r.paths {
-		entries = append(entries, atp.Entry{Path: path, CID: r.records[path], Record: r.blocks[r.records[path]]})
+		entries = append(entries, atp.Entry{Path: path, CID: r.records[path], Record: r.blocks[r.records[path]], Odd: r.odd[r.records[path]]})
 	}
 	return entries
 }
@@ -260,7 +268,9 @@ func (r *Repo) ExportSince(since atp.Rev, without ...atp.CID) []byte {
 func CAR(root atp.CID, blocks map[atp.CID][]byte) []byte {
 	out := car.AppendHeader(nil, root)
 	for _, cid := range slices.SortedFunc(maps.Keys(blocks), func(a, b atp.CID) int { return slices.Compare(a[:], b[:]) }) {
-		out = car.AppendBlock(out, cid, blocks[cid])
+		if cid[0] != atp.AliasMark {
+			out = car.AppendBlock(out, cid, blocks[cid])
+		}
 	}
 	return out
 }
