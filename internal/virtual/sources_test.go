@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"os"
 	"testing"
@@ -107,17 +108,21 @@ func badSourceStories() []story {
 		m.load()
 		m.stopTheRelay()
 		m.keepsUp(60, func() {})
-		listings := func() (count int) {
-			m.with(func() { count = m.hosts[0].asked["listRepos"] })
-			return count
+		requests := func(fault func()) (asked map[string]int) {
+			m.with(func() { clear(m.hosts[0].asked) })
+			m.keepsUp(60, fault)
+			m.with(func() { asked = maps.Clone(m.hosts[0].asked) })
+			return asked
 		}
-		before := listings()
-		m.keepsUp(60, func() {
+		usual := requests(func() {})
+		asked := requests(func() {
 			for _, factor := range []atp.Seq{0, 1, 1 << 40} {
 				m.send(func(seq atp.Seq) []byte { return verifytest.Frame("#cursor", map[string]any{"seq": seq * factor}) }, m.hosts[0])
 			}
 		})
-		require.Equal(m.t, before, listings(), "they were taken for a loss")
+		for method, count := range asked {
+			require.LessOrEqual(m.t, count, usual[method]+1, "%s, as after a loss", method)
+		}
 	}}, {"a signal is forged", func(m *mirror) {
 		m.loadBySignal()
 		m.with(func() {
