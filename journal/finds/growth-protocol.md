@@ -42,3 +42,8 @@ It is a refused record in every other way, so hiding, erasure, backups and the w
 
 The example of `@atproto/tap` answers 500 to an event with a float. To drop the JSON for good after some failures would cost a sound app its content after any outage, and to alternate would do so half of the time.
 So from the third failure on, the bytes alone are posted straight after the whole event has failed. An app that was down then loses the JSON only if it comes back between the two, or had been hanging.
+
+## The cost of summing at verification (K106)
+
+`BenchmarkExport` on a busy machine, the least of eight runs: 1,300 records took 1.09 ms at 886c3343 and 1.47 ms now, and 40,000 took 64 and 71 ms. That includes all this round's changes to the walk.
+A profile gives the CRC 16% of the smaller case, or 190 ns a record, mostly as the overhead of three calls on short blocks. Proving a commit is unchanged, at 25 µs. The second hash of a commit's records was not measured.
