@@ -31,5 +31,7 @@ A quiet labeler got at most two connections in 40 s.
 **Marks.** After each of 30 tracks on four nodes, every count was marked or whole. So it was with two of the four still on the last release.
 A `did:web` labeler's label under a replaced key marked reads of labels, and search, on all three nodes and after restarts. `takedowns` reached a node that led no shard.
 
+**Private keys.** An account was purged, the node was killed, and the account returned on another host. The app with `KeepPrivateKeys` found its key. The other found none, and the log named it.
+
 **The pages,** in Chromium, by the steps of pages-8 to pages-12, each said what was true. The resync of 150 repos on a host that reset its connections fetched all 150. Both pages took a link to bsky.app.
 The smaller finds on consumers, lag and `Unavailable` were not tried again.
