@@ -106,11 +106,11 @@ type Config struct {
 	// mirror refuses to start unless Chosen. A new mirror does not need it.
 	WholeNetwork bool
 	// Collections keeps only these, given as names or as prefixes that end in "*".
-	// Empty keeps all. It counts when the mirror is created, and [Engine.SetCollections] changes them later.
+	// Empty keeps all in a new mirror. It counts when the mirror is created, and [Engine.SetCollections] changes them later.
 	// A node refuses to start with a list that its mirror has never had.
 	Collections []string
-	// Exclusions are carried out before Start returns and anything is served, unless the cluster
-	// has been started with the same before. That waits for every shard to have a leader.
+	// Exclusions are carried out when the mirror is founded, and at its first start after a restore, before anything is
+	// served. Any other Start fails if they have lines that were never carried out: POST those to /v1/exclusions.
 	Exclusions Exclusions
 	// NoExclusions tells [Restore] that nobody has been erased, untracked or hidden since the backup.
 	NoExclusions bool
