@@ -53,21 +53,25 @@ func CheckOldPeers(ctx context.Context, cfg Config) error {
 	}
 	addrs := slices.DeleteFunc(c.contacts(), func(addr string) bool { return addr == cfg.PeerListen || addr == cfg.Advertise })
 	for began := time.Now(); ; {
-		silent := false
+		silent, member := false, false
 		for _, g := range syncx.Together(addrs, func(addr string) (g greeting) {
-			ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+			deadline := time.Now().Add(helloTimeout)
+			ctx, cancel := context.WithDeadline(ctx, deadline)
 			defer cancel()
 			// A caller with no cluster is sent the layout, and one with no version is not remembered.
 			g.at, g.err = addr, c.calls.InvokeAt(ctx, addr, peer.Header{}, helloMethod, hello{}, &g.hello)
+			if g.err != nil && !time.Now().Before(deadline) {
+				g.err = peer.ErrSilent // The error is that of whichever end noticed first.
+			}
 			return g
 		}) {
 			if g.runsTooOld() {
 				return runsTooOld(g.at)
 			}
-			silent = silent || errors.Is(g.err, peer.ErrSilent) || errors.Is(g.err, context.DeadlineExceeded)
+			silent, member = silent || errors.Is(g.err, peer.ErrSilent), member || g.Cluster != ""
 		}
-		// Only a member's disk can be spoilt for its former program, so only that is worth a wait.
-		if !silent || file.Layout == nil || time.Since(began) > answerWait || !syncx.Sleep(ctx, greetEvery) {
+		// An empty node joins through any member that answers, and can do nothing until one does.
+		if !silent || file.Layout == nil && member || time.Since(began) > answerWait || !syncx.Sleep(ctx, greetEvery) {
 			return ctx.Err()
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -29,6 +30,7 @@ import (
 const secret = "a secret for tests only"
 
 // oldMember answers greetings as a running node does that writes an old format, and returns its address.
+// It leaves the first one unanswered, as a busy node may.
 func oldMember(t *testing.T, format int) string {
 	type hello struct {
 		Format, Newest int
@@ -39,7 +41,12 @@ func oldMember(t *testing.T, format int) string {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	calls := rpc.New(t.Context(), nil, new(syncx.Gate))
-	rpc.HandleAny(calls, "cluster.hello", func(context.Context, peer.Header, struct{}) (hello, error) {
+	var greeted atomic.Bool
+	rpc.HandleAny(calls, "cluster.hello", func(ctx context.Context, _ peer.Header, _ struct{}) (hello, error) {
+		if !greeted.Swap(true) {
+			<-ctx.Done()
+			return hello{}, ctx.Err()
+		}
 		return hello{Format: format, Newest: format + 1, Cluster: "old"}, nil
 	})
 	t.Cleanup(calls.Service.Serve(listener, conf))
@@ -59,14 +66,17 @@ func filesIn(t *testing.T, dir string) map[string]string {
 func TestBesideAnOldClusterANodeExitsWithItsDiskUntouched(t *testing.T) {
 	t.Parallel()
 	for format := 1; format < version.Oldest; format++ {
-		for _, dir := range []string{copyNode(t, fmt.Sprint("testdata/formats/", format)), t.TempDir()} {
-			before := filesIn(t, dir)
-			_, err := atmirror.Start(t.Context(), atmirror.Config{
-				Dir: dir, Listen: "127.0.0.1:0", Relays: []string{"http://127.0.0.1:1"}, PLC: "http://127.0.0.1:1", Logger: slog.New(slog.DiscardHandler),
-				PeerListen: fmt.Sprint("127.0.0.1:", testenv.FreePorts(t, 1)), Join: []string{oldMember(t, format)}, Secret: secret,
+		for name, dir := range map[string]string{"member": copyNode(t, fmt.Sprint("testdata/formats/", format)), "empty": t.TempDir()} {
+			t.Run(fmt.Sprint(format, "/", name), func(t *testing.T) {
+				t.Parallel()
+				before := filesIn(t, dir)
+				_, err := atmirror.Start(t.Context(), atmirror.Config{
+					Dir: dir, Listen: "127.0.0.1:0", Relays: []string{"http://127.0.0.1:1"}, PLC: "http://127.0.0.1:1", Logger: slog.New(slog.DiscardHandler),
+					PeerListen: fmt.Sprint("127.0.0.1:", testenv.FreePorts(t, 1)), Join: []string{oldMember(t, format)}, Secret: secret,
+				})
+				require.ErrorContains(t, err, "stop all nodes")
+				require.Equal(t, before, filesIn(t, dir))
 			})
-			require.ErrorContains(t, err, "stop all nodes")
-			require.Equal(t, before, filesIn(t, dir), "format %d", format)
 		}
 	}
 }
