@@ -1,6 +1,7 @@
 package upgrades_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -18,9 +19,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
@@ -104,6 +107,50 @@ func TestARaiseGivesOrdersToWhatWasChosenBefore(t *testing.T) {
 		require.NoError(c, json.NewDecoder(resp.Body).Decode(&page))
 		require.Equal(c, slices.Repeat([]struct{ Status string }{{"added"}}, 10), page.Orders, "of twelve, one was erased and one untracked")
 	})
+}
+
+// The orders in such a backup have no date, so every later one must win over them, liftings too.
+func TestLaterOrdersHoldOverABackupFromBelowVersion6(t *testing.T) {
+	t.Parallel()
+	restore := func(list atmirror.Exclusions) (origin string) {
+		chain, err := backup.OpenChain("testdata/backup-5-chosen/changes.backup")
+		require.NoError(t, err)
+		defer chain.Close()
+		var whole bytes.Buffer
+		require.NoError(t, chain.WriteWhole(&whole))
+		dir := t.TempDir()
+		cfg := atmirror.Config{Dir: dir, Exclusions: list, NoExclusions: list.Orders == nil, Logger: slog.New(slog.DiscardHandler)}
+		require.NoError(t, atmirror.Restore(t.Context(), cfg, &whole))
+		return "http://" + startOffline(t.Context(), t, contentsOf(t, "testdata/formats/5-chosen").config(dir)).Addr()
+	}
+	get := func(url string) (list query.Exclusions) {
+		resp, err := http.Get(url)
+		require.NoError(t, err)
+		defer resp.Body.Close()
+		require.Equal(t, http.StatusOK, resp.StatusCode)
+		require.NoError(t, json.NewDecoder(resp.Body).Decode(&list))
+		return list
+	}
+	origin := restore(atmirror.Exclusions{})
+	order := func(verb string, dids ...string) {
+		require.NotEmpty(t, dids, verb)
+		body, err := json.Marshal(map[string][]string{"dids": dids})
+		require.NoError(t, err)
+		resp, err := http.Post(origin+"/v1/repos/"+verb, "application/json", bytes.NewReader(body))
+		require.NoError(t, err)
+		defer resp.Body.Close()
+		require.Equal(t, http.StatusOK, resp.StatusCode, verb)
+	}
+	old := get(origin + "/v1/exclusions")
+	order("unhide", old.Blocked...)
+	order("unerase", old.Erased...)
+	order("track", slices.Concat(old.Erased, old.Untracked)...)
+	order("hide", old.Untracked...)
+	want := query.Exclusions{Blocked: old.Untracked, BlockedHosts: old.BlockedHosts}
+	require.Equal(t, want, get(origin+"/v1/exclusions"))
+
+	later := atmirror.Exclusions(get(origin + "/v1/exclusions?orders=true"))
+	require.Equal(t, want, get(restore(later)+"/v1/exclusions"))
 }
 
 // The fourth release has no field for a loss that the operator has accepted, and would forget one.
