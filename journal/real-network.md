@@ -37,15 +37,43 @@ Floats break the feed's check within seconds, which ends the run. With `detail =
 
 | Fault | Shown by | Fixed |
 |---|---|---|
-| A hidden count of 200 was learnt as 40, or as 140, and stayed so for minutes | A busy machine; seed 7101 | In part: seed 8303 still stayed near 147 for 80 s |
+| A hidden count of 200 was learnt as 40, or as 140, and stayed so for minutes | A busy machine; seed 7101 | In part; see "Refusals and a low count" for the rest |
 | Questions about junk identities took three quarters of a host's allowance while its last repos waited, so the load took 1.28 times its floor | Seed 7101 | No |
 | An export that always lacks a node was taken for a torn one, and asked for ten times in 28 s | The small twin, which is therefore not in `go test` yet | No |
 | A slow host went over its stated limit while its own stream was being opened | `TestRealNetworkSeeds`, seed 233, one of 340 | Yes |
 
-After those fixes, on busy cores, no run has passed whole. Seed 1 ended exact at 1.09 times its floor with 1.9% repeated, but 0.51% of its requests were refused, against a limit of 0.5%.
+After those fixes, on busy cores, no run passed whole. Seed 1 ended exact at 1.09 times its floor with 1.9% repeated, but 0.51% of its requests were refused, against a limit of 0.5%.
 Seed 8303 had as many refused, and 117 repos still to load after three minutes.
 
 `kills` ended exact in its one run, with 3.8% repeated, but took 1.74 times its floor against a limit of 1.6. It shared its four cores with another run, and the machine's host was taking a third of them.
+
+## Refusals and a low count
+
+**Refusals.** Seed 8303 had 122 refusals (0.69%) on busy cores, and 54 (0.30%) in a traced run of the same code, which passed. In the trace, 47 of the 54 were the
+requests under way when three hosts first reached their true limits. Exports went at three times the stated rate, 122 a second, and a refusal takes a few tenths
+of a second to reach the owner. The count is that rate times that delay, so it follows the machine's load.
+
+Until a host has honoured a window, the window is now spread over four fifths of its length, or all but 2 s. Windows of up to 3 s, and hosts of under 17 requests a second, are as before.
+
+| First rate, as a multiple of the stated one | Refused in the model (200 in 10 s, stated as 400, refusals 250 ms late) | 50 in 1 s with slow pages, where 95% must be used |
+|---|---|---|
+| 3 | 41 to 43 | Passes |
+| 1.5 | 23 | 94.8% |
+| 1.25 | Under 21 | 94.98% |
+| By the window's length (1.25 at 10 s, 3 at 1 s) | Under 21 | Passes |
+
+The price is that a short job at a host with 6,000 in five minutes goes at 50 a second, where it went at 60.
+
+**The low count.** A listing takes a part of the hidden count and ends. Exports meet the count in the second half of its window, so the host is shut for under 5 s, and the idle route is not refused.
+That was taken for an overstated limit on exports alone, at the exports' own share, and such a limit is tested only after 1,000 requests. It is now taken for a hidden count if
+the other route had over a sixteenth as much. Of 400 random phases in the model, 83 used under 87.5% of the allowance before, and none after.
+The real run that stayed at 147 was not traced, so this cause is inferred from the model.
+
+The first guess was that a refusal overtakes the other route's replies. Forty seeds of that learnt the right count, and so did 800 in which the count was met early in its window.
+Applied to windows of 1 s too, the new rule cost a host whose limit really is overstated a tenth of its allowance, so it needs a window of over 5 s.
+
+**An export that always lacks a block.** Tried and not kept: note the revision at which `since` showed no write, and leave `since` out while a retry has that revision and no commit waits.
+The worst repo of the small twin went from ten requests to seven, but the host's repeated work only from 5.9% to 5.6%, in one run on busy cores. So `since` is not the whole cause. The early retries of each malformed repo are the next suspect.
 
 ## Wrong guesses
 

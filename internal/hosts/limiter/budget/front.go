@@ -89,6 +89,9 @@ func (h *Host) blameFront(now Time, b *bucket, s *shutdown) bool {
 	}
 	// A new front needs the other route to have been refused too, or a long time in which it was not shown to be open.
 	likely := h.front.limit > 0 || o.refusedAt > s.since-time.Second || now-s.since > longPause
+	// Or it has taken a part of the window that b was shut for: b's own count would then be too low a lesson.
+	// A short window gives the other route no time to show that it is open.
+	likely = likely || b.ledger.window > longPause && !b.ledger.names(s.reset) && s.served > s.used+s.used/16
 	if s.alone || !likely {
 		h.front = front{}
 		return false

@@ -57,11 +57,14 @@ func (l *ledger) used(now Time) int {
 
 // topRate is how fast to spend a window. Until the host has honoured most of
 // one it may be overstating, and all that is in flight at the true limit is refused.
+// So a fast host's window is spread over most of its length, less the time for the last replies.
 func (l *ledger) topRate() float64 {
 	if l.limit-l.honoured <= l.limit/8 {
 		return maxRate
 	}
-	return min(max(3*l.rate(), 2*firstRate), maxRate)
+	spread := max(l.window/3, l.window-max(l.window/5, 2*time.Second))
+	rate := float64(l.limit-l.hidden) / spread.Seconds()
+	return min(max(rate, min(3*l.rate(), 2.5*firstRate), 2*firstRate), maxRate)
 }
 
 func (l *ledger) roll(now Time) {

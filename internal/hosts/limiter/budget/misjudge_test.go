@@ -254,3 +254,30 @@ func TestAHiddenCountIncludesTheRepliesThatItsRefusalOvertook(t *testing.T) {
 		assert.Greater(t, w.ok, 540, "the host allows 600; offset %v", offset)
 	}
 }
+
+func TestFewRequestsAreUnderWayWhenAnOverstatedLimitIsFirstMet(t *testing.T) {
+	for seed := range uint64(3) {
+		w := newWorld(seed, 100*ms, map[Route]*limiter{Repo: {limit: 200, window: 10 * time.Second, advertise: 2}})
+		w.slowNo = 250 * ms // A busy node reports late.
+		w.run(150 * time.Second)
+		assert.Less(t, float64(w.refused)/float64(w.sent), 0.007, "seed %d: %d refused", seed, w.refused)
+		assert.Greater(t, w.ok, 2900, "the host allows 3,000; seed %d", seed)
+	}
+}
+
+func TestWhatAListingTookOfAHiddenCountIsNotLostToExportsAfterIt(t *testing.T) {
+	for stall := time.Duration(0); stall < 5*time.Second; stall += 500 * ms {
+		w := newWorld(1, 100*ms, map[Route]*limiter{General: {limit: 200, window: 10 * time.Second}, Repo: {limit: 400, window: 10 * time.Second}})
+		w.front = &limiter{limit: 200, window: 10 * time.Second, bare: true}
+		w.jobs[General], w.jobs[Repo] = 1, -1
+		w.run(200 * ms)
+		w.jobs[General], w.jobs[Repo] = 4, 0
+		w.run(2 * time.Second)
+		w.jobs[General], w.stalled = -1, true
+		w.run(stall) // The count is reached so much later in its window.
+		w.stalled = false
+		w.run(15 * time.Second)
+		w.run(40 * time.Second)
+		assert.Greater(t, w.ok, 740, "the host allows 800; stall %v", stall)
+	}
+}
