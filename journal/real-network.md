@@ -72,6 +72,9 @@ The real run that stayed at 147 was not traced, so this cause is inferred from t
 The first guess was that a refusal overtakes the other route's replies. Forty seeds of that learnt the right count, and so did 800 in which the count was met early in its window.
 Applied to windows of 1 s too, the new rule cost a host whose limit really is overstated a tenth of its allowance, so it needs a window of over 5 s.
 
+With both changes, seed 8303 passed its one run, on cores that it shared with tests: 38 refusals (0.22%), 1.07 times its floor and 3.1% repeated.
+An earlier run with a multiple of 1.25 was stopped after a minute, at 48 refusals.
+
 **An export that always lacks a block.** Tried and not kept: note the revision at which `since` showed no write, and leave `since` out while a retry has that revision and no commit waits.
 The worst repo of the small twin went from ten requests to seven, but the host's repeated work only from 5.9% to 5.6%, in one run on busy cores. So `since` is not the whole cause. The early retries of each malformed repo are the next suspect.
 
