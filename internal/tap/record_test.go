@@ -47,17 +47,17 @@ func TestAWebhookGetsFloatsUnlessItFailsOnThemAlone(t *testing.T) {
 		floats bool
 	}{
 		"reads them":    {func(time.Duration, bool) int { return 200 }, true},
-		"fails on all":  {func(at time.Duration, _ bool) int { return choose(at < time.Minute, 500, 200) }, true},
-		"is down":       {func(at time.Duration, _ bool) int { return choose(at < time.Minute, down, 200) }, true},
-		"fails on them": {func(_ time.Duration, floats bool) int { return choose(floats, 500, 200) }, false},
-		"hangs on them": {func(_ time.Duration, floats bool) int { return choose(floats, hangs, 200) }, false},
+		"fails on all":  {func(at time.Duration, _ bool) int { return failsIf(at < time.Minute, 500) }, true},
+		"is down":       {func(at time.Duration, _ bool) int { return failsIf(at < time.Minute, down) }, true},
+		"fails on them": {func(_ time.Duration, floats bool) int { return failsIf(floats, 500) }, false},
+		"hangs on them": {func(_ time.Duration, floats bool) int { return failsIf(floats, hangs) }, false},
 		"dies of them": {func(at time.Duration, floats bool) int {
 			if diedAt != 0 && at < diedAt+5*time.Second {
 				return down
 			} else if floats {
 				diedAt = at + 1
 			}
-			return choose(floats, 502, 200)
+			return failsIf(floats, 502)
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -92,11 +92,11 @@ func TestAWebhookGetsFloatsUnlessItFailsOnThemAlone(t *testing.T) {
 	}
 }
 
-func choose(first bool, a, b int) int {
-	if first {
-		return a
+func failsIf(fails bool, status int) int {
+	if fails {
+		return status
 	}
-	return b
+	return http.StatusOK
 }
 
 func TestOnlyAClientThatPingsFirstIsTakenForTheNPMClient(t *testing.T) {
