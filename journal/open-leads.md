@@ -1,41 +1,60 @@
 # Open leads
 
-`finds/` has the reports of independent, model-run tests, and their scripts. `bugs/` has each fix, attempt or argument. [Known issues](../docs/known-issues.md) names the open bugs' tests.
+`finds/growth-*.md` has the reports of independent, model-run tests of this round's work. `bugs/` has each fix, attempt or argument. [Known issues](../docs/known-issues.md) names the open bugs' tests.
 
-## Open, worst first
+## Wrong answers that are left
 
-- **Lost or wrong, with a fix left to try:** retest-3 to 8 (`bugs/open-marks-and-salvages.md`), outlets-4 and 6, K104, K179, K182, K103, K107, K105 and mends-8, and a sweep beside an unlisted backup. For retest-8, see whether a recovered shard lacks `Excluded`.
-- **Caused by a fix that stays, since the old bug was worse:** retest-3 and 6, Tap's repeats of over 1 MB, and the private keys that a return brings back (the rest of mends-5 and verify-4).
-- **Fixed in part:** K106, K114, K127, K133, K151, K178, K211. K118 has no false verdicts now, but **its case still fails** scaled down.
-- **An attempt failed:** K120, K169, K175, K191.
-- **Argued, with no code tried:** K119, K121, K122, K126, K134, K136, K140, K142, K161, K162, K164, K165, K183, ledger-1 for an idle account.
-- **Untraced:** K144 to K149, K196, and parts of K188, K190, K192 and K195. Hosts: K132, K150, K152 to K157, L13.
-- **No expected-failure test:** retest-8, closing-1, mends-8, K105, K114's rest, K118's lag, K133's rest, K136, K140, K183, over two million early tracks, a rollback that forgets an accepted loss, a backup under a slow clock, and seed 4419169.
+| What | State |
+|---|---|
+| A slow Tap client applies a late verdict on a handle after a newer status or handle, if the hub moves | New with `stored-handle-checks.md`. `TestALateVerdictIsHeldAfterAMove` is expected to fail. |
+| An import hides again what was unhidden before version 6, in a mirror that never had a list (lists-1) | Expected-failure test. The guard is also off while an 886c3343 node runs. |
+| `live` stays true while inboxes drain and the relay is silent | Traced, with no test. The fix for `live` during a replay has only a unit test. |
+| A retraction is overtaken if the node that follows a labeler changes while its history is read again | By reading |
+| A salvage from running nodes reads one replica's orders | It says so if they are damaged. |
+| K106 in the packer and for stale rows; K114 for accounts that format 1 purged | Fixed in part |
+| K178 for Jetstream's second protocol; mends-8 for copies without file times; K179 for views that do not sum; K104 for consumers other than Tap | **Only argued,** in `finds/growth-outlets.md`. Each still needs a real attempt. |
+| K211: a source's kind is inferred, where the plan was to demand it | A relay with an archive and no `listHosts` can pass for a host. |
+| `overload` on 886c3343 folded sound commits into ten snapshots after its pause; `TestLinkSeeds/23` did likewise once, on a node whose clock was an hour off | Untraced |
 
-## The last check
+The fixes of wrong answers were meant to remove more lines than they add. By their commits they **add about 400**: the hold, the lists, the private keys and the old versions took out 1,150, and marks (700), stored handle checks (370) and the testers' fixes put back more.
+Candidates for deletion: the census that marks still need before version 7, and the fallback to bytes in Tap's webhook.
 
-| Check | On | Result |
-|---|---|---|
-| Every group but `heavy`, on a full machine | ecdd9870 | 234 of 246 pass. K06, K14, K29, K104, K120, K120-record, K121, K132, K140 and reads-18 show their open bugs. outside-4 showed a new one, and passes since. backup-4 cannot set its scene (`bugs/erasure-drops-the-backlogs-of-format-1.md`). |
-| Seeds 4419000 to 4419999 | The last product code | 999 pass. In 4419169 a host refused one `subscribeRepos`. Six repeats passed, and it is untraced. |
-| Recorded faults, and an upgrade | The same | Four upgrades and a run with single faults pass. **All four runs with overlapping faults fail:** K122, a status that omits `trust-disk` (closing-1), and untraced flags on ACC-9 and RATE-8. None showed a lost write or a wrong record. See `finds/closing.md`. |
-| The demo from a clean clone; four releases' example apps compile | The same | Pass |
-| What the fixes cost | | `cost-of-the-fixes-since-the-fourth-release.md` |
+## Voters (`sealed-starts.md`)
 
-`heavy` ran once, on the last code: overload-1 passes, overload-3 passes, K118 fails.
+- **A wipe that overlaps another machine's reboot waits for `trust-disk`, even with all nodes up,** and with five copies too. A clean reboot or a deleted pod loses the seal. The recorded runs leave that pair out.
+- On three nodes, a node that ends before it has noticed another's loss waits about half the time.
+- After `--dead-after`, a running copy and an old disk together can still lose a write.
+- `stop-pair` failed one run of twenty on starved cores: the resumed node stayed down for 25 s. No log was kept.
+- The twenty recorded runs were on starved cores and before the last commits, so they judge no time. Their checker was changed in three ways that nobody else has read (`finds/growth-record.md`). It is not yet part of `audit/`.
+- Only one of five upgrades still had traffic at the raise. Not run: `upgrade.toml` at full load, record-4, most of `stories.py`, and `-plant`.
+- Four overloaded runs sent 16 or 17 requests in a window that allowed 15. Delays on the way are a guess.
 
-**Not run:** the drill and `zones.toml` at full load; a record at full load; `go test` on two cores; the sink on a long-term release of ClickHouse.
+## The real network (`slow-hosts.md`, `room-to-grow.md`)
 
-## Fixed, but given no half hour by a new tester
+- `internal/hosts` is in three parts, but grew from 11,400 lines to 12,000. Leasing hosts to nodes apart from shards would delete the deputies. Handle checks, relays' status and rounds of questions keep timing of their own.
+- `TestASlowHostsLimitHoldsWhileItsStreamOpens` failed about one run in ten: one refusal just after a kill, with slow exports open. The cause is unknown.
+- `real-network/kills` ran once: exact, at 1.74 times the floor against a guessed limit of 1.6.
+- K106's checksum costs about 190 ns a record, and made the walk of an export 30% slower in a noisy trial. Tap's backfill took a tenth longer, within the noise.
+- `@atproto/tap` is recognized by its handshake, so that floats do not end it. Take that out once it parses them.
+- Nothing lists the repos that have refused records. The new protocol cases did not run in a mixed cluster.
 
-Everything after ecdd9870. Also fitness, disks' reserves, format 1's backlogs, format 2's returns, damage to packs and to a replica's own row, and a recovery on a wrong clock.
-The tests of rescue-7 to 10, audit-2, 4 and 5, standstills, the 2 s stall and ClickHouse's `default` were never seen failing without their fix.
+## Ready for the speed work
 
-## Leads
+- `overload.toml`, `first-load/millions.toml` and `relay/in-turn.toml` exist, and 886c3343 fails each, scaled down. `millions` has a guessed limit on the share timed. `serve/deep.toml` is not written.
+- `relay/in-turn` shows the 12 s of lag: when one relay goes down, a silent connection to the other is not replaced until its doubled wait has passed (`firehose.reconnects.tooQuiet`).
+- The simulator's lateness fell from 18-111 ms to 7-19 ms at p99 in a half-size stand-in. `burst/wide` has not run with it, nor on this round's product.
+- The simulator has `repos.languages` and `repos.closed`, for languages and likes of posts that exist.
+- Under faults every few seconds Tap's holds add up, and one delete waited 155 s. A second saved position would end that.
 
-- Random node faults left a Tap app with four deleted posts, which may be the harness's doing. One run with a backlog raised flags on Jetstream and rankings that were not traced.
+## No longer guarded by a test
+
+Since no cluster runs below version 6: a labeler's second reading after the raise to 6, a recovery with tracks from before it, a loss accepted before it, a restore's list as format 2 noted it, and the raise to 6 of several nodes.
+
+These outside cases are outdated, and have successors that someone else has checked: `listed-2`, `K115`, `sinks-7`. `backup-4` cannot set its scene.
+
+## From the last round, still open
+
+- **Shards or nodes wait:** K119, K134. **Damage:** K126, K127. **Late:** K118, K132, K133, K136, K140, K150 to K157. **Untraced:** K144 to K149, K196, seed 4419169.
 - A lifted takedown lingers for five minutes after a restore. One moved and deleted account fails apps' reads for minutes after a recovery.
-- Retractions come up to 47 s late while a history is read again. `live` was true after 21 silent seconds. Jumping clocks misorder search.
-- With `--replicas 1`, a volume's snapshot serves old data once a peer answers.
-- By reading: `restore.presents` and some optional fields of backups and of `hosts.report` are used before the raise. A flood of `/restartz` counts against everybody's sockets. Crowds with the password can starve the sinks. A stale `Top` has no `partial`.
-- `TestZoneSeeds` needs `trust-disk` for five copies, which the last release did not. Two waits of `TestARestoreKeepsWhatTheMirrorLastKnew` and one of `TestLatestOrderSeeds` gained 5 s, since they raced timers of the product.
+- By reading: a flood of `/restartz` counts against everybody's sockets, and crowds with the password can starve the sinks.
+- Not run since 886c3343: the drill, a record at full load, `go test` on two cores, and the groups `heavy`, `slow`, `relays`, `sync`, `privacy`, `cluster` and `worst` as a whole.
