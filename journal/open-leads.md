@@ -32,7 +32,8 @@ Candidates for deletion: the census that marks still need before version 7, and 
 ## The real network (`slow-hosts.md`, `room-to-grow.md`)
 
 - `internal/hosts` is in three parts, but grew from 11,400 lines to 12,000. Leasing hosts to nodes apart from shards would delete the deputies. Handle checks, relays' status and rounds of questions keep timing of their own.
-- `TestASlowHostsLimitHoldsWhileItsStreamOpens` failed about one run in ten: one refusal just after a kill, with slow exports open. The cause is unknown.
+- `TestASlowHostsLimitHoldsWhileItsStreamOpens` failed about one run in ten: one refusal just after a kill, with slow exports open. The cause is unknown. It passed 20 of 20 after the last change to the limiter.
+- `small/real-network` repeats 5.9% of one host's work, so it is not in `twins_test.go`. An export that always lacks a block is asked for ten times in 28 s; the early retries in `actor/retry.go` are the suspect (`real-network.md`).
 - `real-network/kills` ran once: exact, at 1.74 times the floor against a guessed limit of 1.6.
 - K106's checksum costs about 190 ns a record, and made the walk of an export 30% slower in a noisy trial. Tap's backfill took a tenth longer, within the noise.
 - `@atproto/tap` is recognized by its handshake, so that floats do not end it. Take that out once it parses them.
