@@ -96,3 +96,7 @@ func (c gatheringConn) Write(p []byte) (int, error) {
 	}
 	return n, err
 }
+
+// Close leaves out TLS's closing alert. That would wait five seconds for a peer that has stopped
+// reading, and a stopping server closes one connection at a time. HTTP/2 marks its own ends.
+func (c gatheringConn) Close() error { return c.below.Close() }
