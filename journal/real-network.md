@@ -83,3 +83,25 @@ The worst repo of the small twin went from ten requests to seven, but the host's
 - An empty repo without its tree node was called malformed, and the mirror loaded it. The mirror was right: that node is known without being sent.
 - One run read the relay's list once, so that became a limit. But the list is read every 90 s by design. The limit now belongs to `cursors`, which is shorter than that.
 - Hosts' listings looked like a sign of false losses, at 16 readings in a run. With no loss at all they were 10, since spare allowance goes to sweeps. They have no limit.
+
+## On quiet cores, beside 886c3343
+
+beccb078 and 886c3343 ran in turn on 32 AMD EPYC cores, with one simulator. Scenarios ran side by side on separate cores, and shared a disk. Pairs read old / new.
+
+| Scenario (cores) | Seed | Result | Load, s | Refused, % | Other figures |
+|---|---|---|---|---|---|
+| `real-network` (4), new only | 92141 | pass | 153.7 | 0.27 | 1.025 times the floor, 2.2% repeated |
+| | 92142 | pass | 147.4 | 0.13 | 1.023, 0.6% |
+| | 92143 | pass | 149.5 | 0.13 | 1.017, 1.0% |
+| `stampede` (6) | 92141 | **fail** / pass | 172.7 / 172.8 | 0.18 / 0.26 | 99.2 / 99.1% of the allowance used |
+| | 92143 | pass / pass | 172.2 / 172.2 | 0.19 / 0.25 | 99.5 / 99.5% |
+| `hidden-count` (6) | 92141 | **fail** / pass | 173.9 / 175.3 | 0.04 / 0.05 | 98.6 / 97.8% |
+| | 92143 | pass / pass | 174.0 / 176.1 | 0.21 / 0.05 | 98.5 / 97.3% |
+| `misadvertised` (6) | 92141 | **fail** / pass | 172.4 / 172.3 | 0.18 / 0.08 | 99.4 / 99.4% |
+| | 92143 | pass / pass | 172.3 / 172.4 | 0.11 / 0.22 | 99.5 / 99.4% |
+| `scale/hosts` (28) | 92142 | **fail / fail** | 36.0 / 37.7 | 0 / 0 | 1.80 / 1.47 idle cores; a loss repaired in 58 / 31 s |
+| A fifth of it (10) | 92141, 92143 | pass / pass | 10.3 / 10.5; 10.3 / 10.4 | 0 / 0 | |
+
+The old build's stampedes failed on the small hosts' overrun, at 10.7 to 11.5 s against 10. Both builds miss `scale/hosts`' limit on idle cores.
+Two more pairs of the fifth skipped the restart, and so failed on `ready_s`; they loaded in 10.2 to 10.3 s on both builds. So the 38 s against 28 s of `slow-hosts.md` came from a busy machine.
+A hidden count now costs about 1% of the allowance more.
