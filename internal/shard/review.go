@@ -72,6 +72,8 @@ func (l *Leader) loadReviews() error {
 		l.suspectLoss()
 	}
 	keepDropped(stored.ByRelay, state.ByRelay)
+	l.reviews.mu.Lock()
+	defer l.reviews.mu.Unlock()
 	l.reviews.state, l.reviews.active = state, map[string]*repoSet{}
 	l.saveReviews()
 	return nil
