@@ -13,10 +13,12 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// stepDownWait is how long a plan waits for a leader to notice that its majority is gone.
+// stepDownWait is how long a plan waits for a leader to notice that its majority is gone, or for an election to end.
 const stepDownWait = 10 * time.Second
 
 var errStillLed = errors.New("still has a leader, although most of its voters do not answer here: make sure that they are switched off")
+
+var errElecting = errors.New("has no leader, although most of its voters are up: wait for its election, or see `cluster status`, which may ask for trust-disk")
 
 // RecoveryPlan is what a recovery would do.
 type RecoveryPlan struct {
@@ -45,7 +47,7 @@ func (c *Cluster) PlanRecovery(ctx context.Context, lost []string) (*RecoveryPla
 	}
 	for began := time.Now(); ; {
 		plan, err := c.planRecovery(ctx, lost)
-		if !errors.Is(err, errStillLed) || time.Since(began) > stepDownWait || !syncx.Sleep(ctx, surveyEvery) {
+		if !errors.Is(err, errStillLed) && !errors.Is(err, errElecting) || time.Since(began) > stepDownWait || !syncx.Sleep(ctx, surveyEvery) {
 			return plan, err
 		}
 	}
@@ -175,7 +177,7 @@ func (plan *RecoveryPlan) chooseForks() error {
 		case g != nil || all.led():
 			return fmt.Errorf("%w: %s %w", ErrRefused, p.slotName(slot), errStillLed)
 		case most(nodeIDs(best.Voters), canVote) && !best.Changing:
-			return fmt.Errorf("%w: %s has no leader, although most of its voters are up: wait for its election, or see `cluster status`, which may ask for trust-disk", ErrRefused, p.slotName(slot))
+			return fmt.Errorf("%w: %s %w", ErrRefused, p.slotName(slot), errElecting)
 		case slot == p.metaSlot():
 			plan.forksMembership = true
 		case holder != 0:
