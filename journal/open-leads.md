@@ -59,3 +59,8 @@ These outside cases are outdated, and have successors that someone else has chec
 - A lifted takedown lingers for five minutes after a restore. One moved and deleted account fails apps' reads for minutes after a recovery.
 - By reading: a flood of `/restartz` counts against everybody's sockets, and crowds with the password can starve the sinks.
 - Not run since 886c3343: the drill, a record at full load, `go test` on two cores, and the groups `heavy`, `slow`, `relays`, `sync`, `privacy`, `cluster` and `worst` as a whole.
+
+## CI
+
+The full run has not passed on the last commits. Under the race detector on crowded cores, `TestConsumersOfFormat2GoOnFromTheirCursors` and `TestACursorOfFormat1IsKnownAfterAChainOfRestores` failed once with no shard answering, and `TestAPlainRouteSaysThatItsAnswerIsPartial` once with `unknown`. The first two pass alone; starvation is a guess.
+`TestFiveCopiesSeeds` takes over seven minutes there. The race checks of `labels` and of most of `virtual` have not finished on this round's code.
