@@ -16,11 +16,15 @@ func (r *Returns) Note(s *actor.State) { r.latest.Add(s.InLog.Load) }
 // Unrecorded returns the rows that are to be written again.
 func (r *Returns) Unrecorded(v store.View, log store.ChangeLog) (rows []store.Load, _ error) {
 	const page = 4096
+	logged, err := loggedReturns(v, log)
+	if err != nil {
+		return nil, err
+	}
 	earlier := map[string]bool{} // the accounts of the loads so far that have had another since
 	for after := uint32(0); ; {
 		loads, err := v.Loads(log, after, log.Loads, page)
 		for _, load := range loads {
-			if after = load.Number; earlier[load.DID] && !load.Returned {
+			if after = load.Number; (earlier[load.DID] || logged.Contains(load.Number)) && !load.Returned {
 				load.Returned = true
 				rows = append(rows, load)
 			}
@@ -32,6 +36,21 @@ func (r *Returns) Unrecorded(v store.View, log store.ChangeLog) (rows []store.Lo
 			return rows, err
 		}
 	}
+}
+
+// loggedReturns finds the loads that their entries call returns. Nothing else shows that of an account which format 1 purged.
+func loggedReturns(v store.View, log store.ChangeLog) (*roaring.Bitmap, error) {
+	loads := roaring.New()
+	if log.Format1Loads == 0 {
+		return loads, nil
+	}
+	return loads, v.Changes(log.Start, func(position uint64, row []byte) (bool, error) {
+		e, err := DecodeEntry(position, row)
+		if e.returned {
+			loads.Add(e.before.Load)
+		}
+		return true, err
+	})
 }
 
 // RenewSlots goes with such rows. They can add items to what Tap has been sent and has not acked, so all of that gets new ids.
