@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 )
 
-// After a crash, each summing view is computed again from its source, and is given the difference. Nothing is emptied. A view may
-// also hold history, or another's rows, so a difference that the batches in atmirror_check_views cannot explain is left to a person.
+// After a crash, each view's sums are computed again from its source, and are given the difference. A function that takes no notice of
+// repeats, such as uniq, is simply given the batches in atmirror_check_views again. Nothing is emptied. A view may also hold
+// history, or another's rows, so a difference that those batches cannot explain is left to a person.
 
 // view is a materialized view, with the databases and names of the tables that it reads and fills.
 type view struct {
@@ -26,6 +28,40 @@ func (n tableName) String() string { return identifier(n[0]) + "." + identifier(
 type rows [3]string
 
 var readsTable = regexp.MustCompile(strings.ReplaceAll(`\b(?:FROM|JOIN) NAME\.NAME`, "NAME", printedName))
+
+var (
+	aggregateType  = regexp.MustCompile(`^(Simple)?AggregateFunction\((\w+)(\([^)]*\))?, (.*)\)$`)
+	ignoresRepeats = regexp.MustCompile(`^(min|max|uniq(Exact|Combined|Combined64|HLL12|Theta)?|groupBit(And|Or|map))(If)?$`)
+)
+
+// mendedColumn is the SQL for one column of a mending row. Rows weigh 1 if the view should hold them, -1 if it does, and 0 in a doubtful batch.
+type mendedColumn struct {
+	value string
+	// number is set for a sum, and reads it from a row.
+	number string
+}
+
+func mendColumn(name, kind string, summing bool) (c mendedColumn, ok bool) {
+	parts := aggregateType.FindStringSubmatch(kind)
+	if parts == nil {
+		return mendedColumn{`sum(` + name + ` * _weight)`, name}, summing && strings.HasPrefix(kind, "Int")
+	}
+	simple, function, parameters, of := parts[1] != "", parts[2], parts[3], parts[4]
+	switch {
+	case function != "sum" && function != "sumIf":
+		if !simple {
+			function += "MergeState"
+		}
+		return mendedColumn{value: function + `If` + parameters + `(` + name + `, _weight = 0)`}, ignoresRepeats.MatchString(parts[2]) && !(simple && summing)
+	case simple:
+		return mendColumn(name, of, true)
+	}
+	// The state of a sum is the same for all the signed types up to 64 bits.
+	c.number = `finalizeAggregation(` + name + `)`
+	c.value = fmt.Sprintf(`CAST(CAST(sumState(%s * _weight), 'String'), %s)`, c.number, literal(kind))
+	of, _, _ = strings.Cut(of, ",")
+	return c, slices.Contains([]string{"Int8", "Int16", "Int32", "Int64"}, of)
+}
 
 // mendViews follows the publishing of all batches.
 func (s *session) mendViews(ctx context.Context) error {
@@ -54,14 +90,15 @@ func (s *session) mendViews(ctx context.Context) error {
 // mend adds the view's table to the others. Its insert counts once in a run of the server, and fails once the check is over.
 func (d *database) mend(ctx context.Context, v view, tables map[tableName]rows, run string) error {
 	columns, err := query[struct {
-		Name, Type string
-		Key        bool
-	}](ctx, d, `SELECT name, type, toBool(is_in_sorting_key OR is_in_partition_key) AS key FROM system.columns WHERE (database, table) IN (
-		SELECT database, name FROM system.tables WHERE engine = 'SummingMergeTree' AND (database, name) IN [`+list(v.target[:])+`]) ORDER BY position`)
+		Name, Type   string
+		Key, Summing bool
+	}](ctx, d, `SELECT c.name AS name, type, toBool(is_in_sorting_key OR is_in_partition_key) AS key, toBool(engine = 'SummingMergeTree') AS summing
+		FROM system.columns AS c JOIN system.tables AS t ON c.database = t.database AND c.table = t.name
+		WHERE engine IN ('SummingMergeTree', 'AggregatingMergeTree') AND (c.database, c.table) IN [`+list(v.target[:])+`] ORDER BY position`)
 	if err != nil {
 		return err
 	} else if len(columns) == 0 || len(readsTable.FindAllString(v.query, 2)) != 1 || tables[v.target] != (rows{}) {
-		return errors.New("it is no SummingMergeTree that one view fills from one table")
+		return errors.New("it is no SummingMergeTree or AggregatingMergeTree that one view fills from one table")
 	}
 	var made rows
 	for i, source := range tables[v.source] {
@@ -70,26 +107,35 @@ func (d *database) mend(ctx context.Context, v view, tables map[tableName]rows, 
 	held := `SELECT * FROM ` + v.target.String()
 	tables[v.target] = rows{held, made[1], made[2]}
 
-	var names, sums, differs, unexplained []string
+	var names, keys, values, differs, unexplained []string
 	for i, c := range columns {
-		name := fmt.Sprintf(`CAST(%s, %s)`, identifier(c.Name), literal(c.Type))
-		if names = append(names, fmt.Sprintf(`%s AS _%d`, name, i)); c.Key {
-			sums = append(sums, fmt.Sprint("_", i))
+		name := fmt.Sprint("_", i)
+		if names = append(names, fmt.Sprintf(`CAST(%s, %s) AS %s`, identifier(c.Name), literal(c.Type), name)); c.Key {
+			keys, values = append(keys, name), append(values, name)
 			continue
-		} else if !strings.HasPrefix(c.Type, "Int") {
-			return fmt.Errorf("its column %s is no signed integer", c.Name)
 		}
-		sum := fmt.Sprintf(`sum(_%d * _weight)`, i)
-		sums, differs = append(sums, sum), append(differs, sum+` != 0`)
-		unexplained = append(unexplained, fmt.Sprintf(`abs(%s) > sumIf(abs(_%d), _weight = 0)`, sum, i))
+		mended, ok := mendColumn(name, c.Type, c.Summing)
+		if values = append(values, mended.value); !ok {
+			return fmt.Errorf("its column %s is no sum of signed integers, and counts repeats", c.Name)
+		} else if mended.number == "" {
+			differs = append(differs, `countIf(_weight = 0) > 0`)
+			continue
+		}
+		sum := `sum(` + mended.number + ` * _weight)`
+		differs, unexplained = append(differs, sum+` != 0`), append(unexplained, fmt.Sprintf(`abs(%s) > sumIf(abs(%s), _weight = 0)`, sum, mended.number))
 	}
 	part := func(weight int, query string) string {
 		return fmt.Sprintf(`SELECT %s, toInt8(%d) AS _weight FROM (%s)`, strings.Join(names, ", "), weight, query)
 	}
-	difference := fmt.Sprintf(`SELECT %s FROM (%s UNION ALL %s UNION ALL %s UNION ALL %s) GROUP BY ALL HAVING `,
-		strings.Join(sums, ", "), part(1, made[0]), part(-1, held), part(0, made[1]), part(0, made[2]))
-	if found, err := d.has(ctx, `FROM (`+difference+strings.Join(unexplained, " OR ")+`)`); err != nil || found {
-		return cmp.Or(err, errors.New("it differs from its query by more than those batches"))
+	parts := []string{part(0, made[1]), part(0, made[2])}
+	if unexplained != nil {
+		parts = append(parts, part(1, made[0]), part(-1, held))
 	}
-	return d.insertOnce(ctx, run+v.target.String(), `INSERT INTO `+v.target.String()+` `+difference+strings.Join(differs, " OR "))
+	groups := fmt.Sprintf(`FROM (%s) GROUP BY tuple(%s) HAVING `, strings.Join(parts, " UNION ALL "), strings.Join(keys, ", "))
+	if unexplained != nil {
+		if found, err := d.has(ctx, `FROM (SELECT count() `+groups+strings.Join(unexplained, " OR ")+`)`); err != nil || found {
+			return cmp.Or(err, errors.New("it differs from its query by more than those batches"))
+		}
+	}
+	return d.insertOnce(ctx, run+v.target.String(), `INSERT INTO `+v.target.String()+` SELECT `+strings.Join(values, ", ")+` `+groups+strings.Join(differs, " OR "))
 }

@@ -36,6 +36,7 @@ func TestSessionsOnClickHouse(t *testing.T) {
 		"a_spent_number_is_passed_over":        (*fixture).spentNumber,
 		"a_view_fails_and_the_server_crashes":  (*fixture).failingView,
 		"a_view_is_mended_if_it_crashes":       (*fixture).crashInAView,
+		"so_is_one_of_states_if_it_crashes":    (*fixture).crashInAnAggregatingView,
 		"a_view_holds_more_as_it_crashes":      (*fixture).crashInAViewThatHoldsMore,
 		"no_insert_is_cut_short_as_it_crashes": (*fixture).crashBesideAView,
 		"an_erasure_leaves_no_key":             (*fixture).erasure,

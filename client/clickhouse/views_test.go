@@ -45,6 +45,37 @@ func (f *fixture) crashInAView() {
 	f.holds("x:2")
 }
 
+// The view has the batch not at all, once or twice. It also remembers a record that has gone, which no refill would.
+func (f *fixture) crashInAnAggregatingView() {
+	f.sql(`CREATE TABLE states (collection String, n AggregateFunction(sum, Int8), plain SimpleAggregateFunction(sum, Int64),
+			authors AggregateFunction(uniqCombined(12), String), least SimpleAggregateFunction(min, String)) ENGINE = AggregatingMergeTree ORDER BY collection;
+		CREATE MATERIALIZED VIEW fills TO states AS
+			SELECT collection, sumState(sign) AS n, sum(sign) AS plain, uniqCombinedState(12)(did) AS authors, min(record) AS least FROM changes GROUP BY collection;
+		CREATE TABLE earlier AS states`)
+	require.NoError(f, f.write(f.begun(), "1", []client.Change{change("snapshot", "gone", "1 - m")}, []client.Change{change("commit", "gone", "1 m -")}))
+	for copies := range 3 {
+		f.sql(`TRUNCATE earlier; INSERT INTO earlier SELECT * FROM states SETTINGS deduplicate_insert = 'disable'`)
+		s := f.begun()
+		beforeWrites(s, func(r *http.Request, body []byte) error {
+			if !bytes.HasPrefix(body, []byte("INSERT INTO changes")) {
+				return nil
+			}
+			_, err := f.server.Post(r.URL.Query(), string(body))
+			require.NoError(f, err)
+			f.sql(`ALTER TABLE states DELETE WHERE true SETTINGS mutations_sync = 1; INSERT INTO states SELECT * FROM earlier SETTINGS deduplicate_insert = 'disable'`)
+			for range copies {
+				f.sql(fmt.Sprintf(`INSERT INTO states SELECT 'c', sumState(toInt8(1)), 1, uniqCombinedState(12)('%d'), 'x' SETTINGS deduplicate_insert = 'disable'`, copies))
+			}
+			f.server.Crash()
+			return io.ErrUnexpectedEOF
+		})
+		require.Error(f, f.write(s, fmt.Sprint(2+copies), []client.Change{change("snapshot", fmt.Sprint(copies), "1 - x")}))
+		f.server.Start()
+		f.begun()
+		require.Equal(f, fmt.Sprintf("%d\t%[1]d\t%d\tm", copies+1, copies+2), f.sql(`SELECT sumMerge(n), sum(plain), uniqCombinedMerge(12)(authors), min(least) FROM states`))
+	}
+}
+
 // Such a view may hold rows that records lacks.
 func (f *fixture) crashInAViewThatHoldsMore() {
 	s := f.crashAndSpoil("5")
