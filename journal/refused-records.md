@@ -34,4 +34,4 @@ A stand-in is now written as a record of length zero, which older readers decode
 
 A stored record's checksum was made when it was written, which for a load can be minutes after it was hashed, and for a commit is after the apps have had the same bytes.
 The spool now keeps a CRC-32C from the moment of hashing, and tests it when the block is handed out. That replaces the second SHA-256 of blocks on disk. A commit's records are hashed again after the apps, so an app that writes to them stalls its repo with a message, and stores nothing false.
-What remains is the time inside the packer, and a row that is stale or lost. Closing the first means decoding and hashing each pack again; that was not measured.
+[The packer and stale rows](bugs/wrong-record-under-a-sound-checksum.md#in-the-packer) came later.

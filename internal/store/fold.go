@@ -63,7 +63,9 @@ func (f *Fold) prepare(rd *reading, from string, minRows int) error {
 		if err != nil {
 			return err
 		}
-		if f.rewrite(base, top); onPack() {
+		if err := f.rewrite(base, top); err != nil {
+			return err
+		} else if onPack() {
 			break // The rest must wait until the store shows the new packs.
 		}
 	}
@@ -72,7 +74,7 @@ func (f *Fold) prepare(rd *reading, from string, minRows int) error {
 }
 
 // rewrite packs a pack's records again with the rows that lie on it.
-func (f *Fold) rewrite(base, top []kv.Row) {
+func (f *Fold) rewrite(base, top []kv.Row) error {
 	packer := NewPacker(f.copy)
 	defer packer.Close()
 	merged := overlay(sliceCursor(base), sliceCursor(top), false)
@@ -85,6 +87,7 @@ func (f *Fold) rewrite(base, top []kv.Row) {
 	for _, r := range top {
 		f.rows = append(f.rows, kv.Row{Key: r.Key}) // Records that compress well may be a thousand times their packs.
 	}
+	return packer.Err()
 }
 
 // WriteTo adds the step to w. It leaves the rows of the paths in rewritten,

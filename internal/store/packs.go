@@ -119,6 +119,9 @@ func (p *Packer) Flush(w *Writes) {
 	}
 }
 
+// Err must be nil before the packs are published.
+func (p *Packer) Err() error { return p.writer.Err() }
+
 func DecodePack(packed []byte) ([]kv.Row, error) {
 	rows, err := pack.Decode(packed)
 	return rows, packDamage(err)

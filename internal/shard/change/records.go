@@ -1,6 +1,7 @@
 package change
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -95,7 +96,7 @@ func (p *Prepared) Pack(copyID uint64, walk func(func(atp.Entry) error) error) (
 		return p.spill()
 	})
 	packer.Flush(p.Writes)
-	return packed, err
+	return packed, cmp.Or(err, packer.Err())
 }
 
 // PackedOps shows a copy that has just been packed as creates. Reading it back is quicker than walking an export on the disk again.

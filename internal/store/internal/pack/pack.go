@@ -40,6 +40,9 @@ type Writer struct {
 	size      int // of the records in the unfinished pack
 	last, out []byte
 	layout    columnWriter
+	// given has a copy of the unfinished pack's records, to compare it with.
+	given, found []byte
+	err          error
 	// An encoder of its own stays in the cache of the core that uses the writer.
 	encoder *zstd.Encoder
 }
@@ -54,14 +57,20 @@ func NewWriter() *Writer {
 	return &Writer{encoder: encoder}
 }
 
-// Reset drops the unfinished pack.
+// Reset drops the unfinished pack, and any error.
 func (w *Writer) Reset() {
-	w.last, w.size = w.last[:0], 0
+	w.err = nil
+	w.begin()
+}
+
+func (w *Writer) begin() {
+	w.last, w.given, w.size = w.last[:0], w.given[:0], 0
 	w.layout.reset()
 }
 
 // Add takes the next record, and reports whether it is time to Finish.
 func (w *Writer) Add(path, stored []byte) (full bool) {
+	w.given = append(append(w.given, path...), stored...)
 	shared := atp.SharedPrefix(w.last, path)
 	w.layout.add(w.last, path, stored)
 	w.last = append(w.last[:shared], path[shared:]...)
@@ -75,9 +84,28 @@ func (w *Writer) Finish() (last, pack []byte) {
 		return nil, nil
 	}
 	w.out, last = w.compress(w.layout.finish(beginSum(w.out[:0]))), w.last
-	endSum(w.out)
-	w.Reset()
+	if endSum(w.out); !w.readsBack(last) {
+		w.err = ErrSpoilt
+	}
+	w.begin()
 	return last, w.out
+}
+
+// ErrSpoilt means that a pack does not hold the records that were put into it.
+var ErrSpoilt = errors.New("records changed while they were being packed; test this machine's memory")
+
+// Err is not nil if any pack since Reset must not be stored.
+func (w *Writer) Err() error { return w.err }
+
+// readsBack tests a pack that has its sum. That sum would bless whatever went wrong before it was made.
+func (w *Writer) readsBack(last []byte) (endsRight bool) {
+	w.found = w.found[:0]
+	err := Read(w.out, func(r Reader, _ int) {
+		for path, ok := r.Next(); ok; path, ok = r.Next() {
+			w.found, endsRight = r.Value(append(w.found, path...), true), bytes.Equal(path, last)
+		}
+	})
+	return err == nil && endsRight && bytes.Equal(w.found, w.given)
 }
 
 func (w *Writer) compress(dst, text []byte) []byte {
