@@ -19,12 +19,12 @@ func TestASeqFromALongStallIsNotTooOldForTheLogThatGaveIt(t *testing.T) {
 	unsent := wholeSeconds(f.lose(1)) + second
 	time.Sleep(time.Until(changelog.TimeOf(unsent + 1)))
 	f.commit(1, create(post, "kept", ""))
-	seq, err := nextSeq(0, unsent)
+	seq, err := nextSeq(0, unsent, 0)
 	require.NoError(t, err)
 	require.Equal(t, "kept", f.dial(fmt.Sprint("cursor=", seq)).payload().RKey)
 
 	for i := 0; i < 32<<countBits && err == nil; i++ {
-		seq, err = nextSeq(seq, unsent)
+		seq, err = nextSeq(seq, unsent, 0)
 	}
 	require.NoError(t, err)
 	conn, resp, err := websocket.DefaultDialer.Dial(fmt.Sprint(f.url, "cursor=", seq), nil)

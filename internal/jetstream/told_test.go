@@ -97,3 +97,24 @@ func TestACursorFromALeaderWhoseClockWasFarAheadIsToldOfTheLoss(t *testing.T) {
 	f.commit(1, create(post, "later", ""))
 	require.Equal(t, "info", c.next().Kind)
 }
+
+func TestASeqFromALeaderWhoseClockWasFarAheadIsToldOfTheLoss(t *testing.T) {
+	f := startV2(t, -1)
+	lost, err := nextSeq(0, changelog.PositionAt(time.Now().Add(-time.Minute)), seqTagOf(0))
+	require.NoError(t, err)
+	f.lead(-time.Hour)
+	db := f.shards[0].View.Reader.(*pebble.DB)
+	for id := range f.shards {
+		changelogtest.LeadAhead(t, db, len(f.shards)+id, changelog.Era{Cluster: 3, Rewound: time.Hour}, -30*time.Minute)
+		f.shards[id] = changelogtest.Lead(t, db, len(f.shards)+id, changelog.Era{Cluster: 3, Rewound: time.Hour})
+	}
+	c := f.dial(fmt.Sprint("cursor=", lost))
+	f.commit(1, create(post, "later", ""))
+	require.Equal(t, "OutdatedCursor", c.payload().Name)
+	own := c.payload()
+	require.Greater(t, own.Seq, lost)
+
+	c = f.dial(fmt.Sprint("cursor=", own.Seq))
+	f.commit(1, create(post, "last", ""))
+	require.Empty(t, c.payload().Name, "a seq from after the loss is not warned")
+}

@@ -43,8 +43,11 @@ func (h *Handler) ServeEvents(w http.ResponseWriter, r *http.Request) {
 	}
 	p := &v2{eventsRequest: req}
 	s := h.newSession(r, p, req.from, (req.seq>>(countBits+backBits)+1)*second, req.resumes)
+	if p.tag = seqTagOf(s.loss); s.loss != 0 && req.seq != 0 && backOf(req.seq)%seqTags != p.tag {
+		s.doubtedUntil = max(s.doubtedUntil, req.from+second)
+	}
 	if s.misses() && req.seq != 0 {
-		floor, _ := nextSeq(0, s.lostUntil+second)
+		floor, _ := nextSeq(0, s.lostUntil+second, p.tag)
 		httpjson.WriteError(w, httpjson.Errorf(http.StatusBadRequest, "CursorTooOld", "the log may lack events after this cursor; it has all from the seq %d", floor))
 		return
 	} else if !s.upgrade(w, r, websocket.Upgrader{Subprotocols: []string{subprotocol}}, nil) {
@@ -86,7 +89,7 @@ func parseEventsRequest(q url.Values, now uint64) (req eventsRequest, err error)
 	case req.resumes:
 		req.from, req.seq = min(positionOf(cursor), now), cursor
 	}
-	if _, err := nextSeq(req.seq, now); err != nil {
+	if _, err := nextSeq(req.seq, now, 0); err != nil {
 		return req, errors.New("the cursor is no seq of this mirror's")
 	}
 	req.filter, err = wishes{q["collections"], q["dids"], int(maxBytes)}.check()
@@ -94,14 +97,17 @@ func parseEventsRequest(q url.Values, now uint64) (req eventsRequest, err error)
 }
 
 // v2 is one connection's second protocol.
-type v2 struct{ eventsRequest }
+type v2 struct {
+	eventsRequest
+	tag uint64
+}
 
 // appendEvent gives unsent as the event's time, since clients also go on from that.
 func (p *v2) appendEvent(dst []byte, e *event, unsent uint64) (_ []byte, err error) {
 	if !slices.Contains(p.kinds, e.kind) {
 		return dst, nil
 	}
-	if p.seq, err = nextSeq(p.seq, unsent); err != nil {
+	if p.seq, err = nextSeq(p.seq, unsent, p.tag); err != nil {
 		return nil, err
 	}
 	var buf [len(microLayout)]byte

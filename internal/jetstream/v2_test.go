@@ -27,19 +27,19 @@ func TestASeqAlwaysRisesAndNeverNamesALaterTime(t *testing.T) {
 	seq, reached := uint64(0), changelog.PositionAt(time.Date(2089, 1, 1, 0, 0, 0, 0, time.UTC))
 	for range 2000 {
 		reached += random.Uint64N(1 << random.IntN(25))
-		unsent := reached
+		unsent, tag := reached, random.Uint64N(seqTags)
 		if random.IntN(10) == 0 && seq != 0 {
 			unsent = positionOf(seq) // The client connects again, and is sent repeats for a while.
 		}
 		for range random.IntN(1 << random.IntN(17)) {
-			next, err := nextSeq(seq, unsent)
-			if err != nil || next <= seq || next >= firstTime || positionOf(next) > unsent {
+			next, err := nextSeq(seq, unsent, tag)
+			if err != nil || next <= seq || next >= firstTime || positionOf(next) > unsent || backOf(next)%seqTags != tag {
 				t.Fatal(seq, unsent, next, err)
 			}
 			seq = next
 		}
 	}
-	seq, err := nextSeq(seq, reached+3600*second)
+	seq, err := nextSeq(seq, reached+3600*second, 0)
 	require.NoError(t, err)
 	require.Equal(t, wholeSeconds(reached)+3600*second, positionOf(seq), "borrowed seconds are paid back")
 }
@@ -47,7 +47,7 @@ func TestASeqAlwaysRisesAndNeverNamesALaterTime(t *testing.T) {
 func TestSeqsRunOutWithAnErrorAfterHalfABillionAtOnePosition(t *testing.T) {
 	const unsent, leap = 1_800_000_000 * second, 1 << countBits
 	events := 0
-	for seq, err := nextSeq(0, unsent); err == nil; seq, err = nextSeq(seq+leap-1, unsent) {
+	for seq, err := nextSeq(0, unsent, 0); err == nil; seq, err = nextSeq(seq+leap-1, unsent, 0) {
 		require.LessOrEqual(t, positionOf(seq+leap-1), uint64(unsent))
 		events += leap
 	}

@@ -18,8 +18,19 @@
 Steps of 40 would let only 25,000 events rise within a second, and a shard without a leader holds the second for longer. So the last fifth of each second counts by ones, and names nothing.
 A cursor of 886c3343's has arbitrary digits, so a mirror that has had a loss may warn it once without need.
 
-**Left.** The second protocol. Its `seq` counts 16,384 events a second, which a burst uses up, so it has no bits to spare.
-Above them, 32 bits of seconds and 4 of borrowing reach 10^15, from where a cursor is a time. A tag must also never make a `seq` fall, or the client drops the event.
-Jumping a day ahead at each loss would pass any fast clock, but needs a stored count of losses, and still could not tell a `seq` of a clock that was a day ahead. It was not built.
+**The second protocol.** Its `seq` counts 16,384 events a second, which a burst uses up, so the count has no bits to spare, and nor has the range under 10^15.
+But the four bits that say how far to go back are free: a second that is 2^n - 1 later, with the way back n, names the same position. So n's remainder by 3 names the last loss, and is 0 before any.
+Every release reads such a `seq` rightly, so it needs no cluster version. A `seq` with another tag gets `OutdatedCursor`, and the next still rises.
 
-**Tests.** `TestACursorFromALostLeaderWhoseClockWasAheadIsToldOfTheLoss`, `TestACursorFromWellAfterALossIsNotWarned`.
+| Option | Why not |
+|---|---|
+| A tag in the count's last bits | It halves the count, so a burst would borrow a second in each second. |
+| Add an offset that grows with each loss | A node that has not heard from the lost shard would subtract too little, and skip events silently. |
+| A second layout, in an unused range | The range has room for 54 years, to be divided among the tags, and the last release would refuse it. |
+
+**Cost.** While seconds are borrowed, the way back grows by eights and not by twos, so a client that reconnects in a stall gets more repeats.
+
+**Left.** There are only two tags for losses. So the first loss always shows, and a later one shows in half of the cases, if the clock was ahead by a minute more than the outage too. A stored count of losses would let them alternate.
+A `seq` that 886c3343 gave out while it borrowed has an arbitrary tag.
+
+**Tests.** `TestASeqFromALeaderWhoseClockWasFarAheadIsToldOfTheLoss`, `TestACursorFromALostLeaderWhoseClockWasAheadIsToldOfTheLoss`, `TestACursorFromWellAfterALossIsNotWarned`.
