@@ -25,9 +25,18 @@ func (n *Node) newResolver() *identity.Resolver {
 	return r
 }
 
-func (n *Node) hostOf(ctx context.Context, did string) string {
-	doc, _ := n.resolver.Resolve(ctx, did, false) // A failure names no host.
-	return doc.Host
+func (n *Node) hostsOf(ctx context.Context, did string) (now string, history []string, _ error) {
+	ops, err := n.resolver.Operations(ctx, did, false)
+	if err == nil && len(ops) == 0 {
+		doc, _ := n.resolver.Resolve(ctx, did, false) // A failure names no host.
+		now = doc.Host
+	}
+	for _, op := range ops {
+		if history = append(history, op.Host); !op.Nullified {
+			now = op.Host
+		}
+	}
+	return now, history, err
 }
 
 // dialDirectory opens the export's stream.

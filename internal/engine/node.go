@@ -295,7 +295,7 @@ func (n *Node) wire() {
 	env.Wall.Canvassing.Store(true) // until watchClock has asked
 	n.hosts = hosts.New(hosts.Config{
 		Relays: relays, Trusted: trusted, AllowNet: cfg.AllowNet, Discover: !cfg.Chosen, Logger: cfg.Logger,
-		Relayed: listings{n}.relayed, AreHosts: areHosts, AsDeputy: n.readStreamsAsDeputy, HostOf: n.hostOf,
+		Relayed: listings{n}.relayed, AreHosts: areHosts, AsDeputy: n.readStreamsAsDeputy, HostsOf: n.hostsOf,
 		OnTrustedReply: env.Wall.Observe, Chosen: cfg.Chosen, Raised: func() bool { return n.cluster.ActiveVersion() >= version.Seventh },
 		Signal: cfg.Signal, Signalled: func(ctx context.Context, dids []string) error { return n.order(ctx, shard.Introduce, dids) },
 		Logins:     map[string]*url.Userinfo{env.Seed: cfg.SeedLogin},

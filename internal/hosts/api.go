@@ -58,8 +58,8 @@ type Config struct {
 	Relayed func(ctx context.Context, relay string, rows []Listed, covers bool, gaps uint64) error
 	// Raised reports whether the cluster has version.Seventh. Without it, it has.
 	Raised func() bool
-	// HostOf looks up the host that a DID names. It returns "" if it cannot.
-	HostOf func(ctx context.Context, did string) string
+	// HostsOf looks up the host that a DID names, and all that it has named if it has a log.
+	HostsOf func(ctx context.Context, did string) (now string, history []string, err error)
 	// LocalRows visits what Shard.Save has stored in this node's replica of a shard, if it has one.
 	LocalRows func(shard int, fn func(key string, value []byte)) error
 	// AsDeputy, if set, runs for as long as this node lists the hosts of a shard that has no leader.

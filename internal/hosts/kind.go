@@ -3,6 +3,7 @@ package hosts
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,8 +20,11 @@ const (
 	describeServerPath = "/xrpc/com.atproto.server.describeServer"
 	// kindHold is how long a node that has started holds back what depends on a source's kind.
 	kindHold = 5 * time.Second
-	// kindSamples of the accounts that a source lists are looked at. Fewer show nothing: a new relay's first may well name it.
-	kindSamples = 3
+	// On each of a source's first kindPages, kindSamples accounts are drawn at random.
+	kindPages, kindSamples = 4, 32
+	// Fewer than leastResidents show nothing: a new relay's first account may well name it.
+	leastResidents  = 3
+	inferAgainAfter = 10 * time.Minute
 )
 
 // kind is what a source has shown itself to be.
@@ -53,25 +57,38 @@ func (k *kind) isHostOr(saved bool) bool {
 	return saved
 }
 
-// watchKind asks a source what it is, until it has answered.
+// watchKind asks a source what it is, until it has said so itself. What its accounts show may change with them.
 func (s *Service) watchKind(ctx context.Context, source string, k *kind) {
 	defer k.settle()
-	for waits := syncx.Doubling(firstRetry, maxRelayRetry); ctx.Err() == nil; syncx.Sleep(ctx, waits.NextBackOff()) {
-		if isHost, err := s.askKind(ctx, source); err == nil {
+	for waits := syncx.Doubling(firstRetry, maxRelayRetry); ctx.Err() == nil; {
+		isHost, err := s.askKind(ctx, source)
+		if err == nil {
 			k.isHost.Store(&isHost)
 			return
 		}
-		select {
-		case <-s.bansKnown: // The owner's word has come.
-			k.settle()
-		case <-ctx.Done():
+		if errors.Is(err, errKindUnknown) {
+			isHost, err = s.inferKind(ctx, source)
 		}
+		if err == nil {
+			k.isHost.Store(&isHost)
+		} else {
+			select {
+			case <-s.bansKnown: // The owner's word has come.
+			case <-ctx.Done():
+			}
+		}
+		k.settle()
+		wait := waits.NextBackOff()
+		if err == nil {
+			wait = inferAgainAfter
+		}
+		syncx.Sleep(ctx, wait)
 	}
 }
 
 var errKindUnknown = errors.New("the source does not show what it is")
 
-// askKind takes a source for a relay if it lists other hosts, and otherwise for a host if it does what only a host does.
+// askKind takes a source for a relay if it lists other hosts, and otherwise for a host if it describes itself as one.
 func (s *Service) askKind(ctx context.Context, source string) (isHost bool, err error) {
 	rows, _, err := s.ListHosts(ctx, source, "", false)
 	if err != nil && !IsNoMethod(err) {
@@ -81,28 +98,43 @@ func (s *Service) askKind(ctx context.Context, source string) (isHost bool, err 
 	}
 	c := &client.Call{URL: source + describeServerPath, Class: Repair}
 	reply, _ := s.QueryJSON(ctx, c) // A failure shows nothing.
-	if !c.Redirected && reply.Get("availableUserDomains").IsArray() || s.servesItsOwn(ctx, source) {
+	if !c.Redirected && reply.Get("availableUserDomains").IsArray() {
 		return true, nil
 	}
 	return false, errKindUnknown
 }
 
-// servesItsOwn reports whether accounts from all over the first page of a source name it, and it gives their exports itself.
-// Accounts can arrange the first at a small relay, and a relay that keeps an archive does the second.
-func (s *Service) servesItsOwn(ctx context.Context, source string) bool {
-	page, err := s.listRepos(ctx, source, "", Hot)
-	active := slices.DeleteFunc(page.Repos, func(row Listed) bool { return !row.Active || row.Redirected })
-	if err != nil || len(active) < kindSamples || s.cfg.HostOf == nil {
-		return false
-	}
-	return !slices.ContainsFunc([]Listed{active[0], active[len(active)/2], active[len(active)-1]}, func(row Listed) bool {
-		if s.cfg.HostOf(ctx, row.DID) != source {
-			return true
+// inferKind takes a source for a relay if it lists an active account that has never lived there. Accounts can add themselves to
+// a relay's list, but cannot take those off it. Failing that it is a host if it gives the exports of enough that live there now.
+func (s *Service) inferKind(ctx context.Context, source string) (isHost bool, _ error) {
+	var residents []string
+	for pages, cursor := 0, ""; s.cfg.HostsOf != nil && pages < kindPages && (pages == 0 || cursor != ""); pages++ {
+		page, err := s.listRepos(ctx, source, cursor, Hot)
+		if err != nil {
+			return false, err
 		}
+		active := slices.DeleteFunc(page.Repos, func(row Listed) bool { return !row.Active || row.Redirected })
+		rand.Shuffle(len(active), func(i, j int) { active[i], active[j] = active[j], active[i] })
+		for _, row := range active[:min(len(active), kindSamples)] {
+			switch now, history, err := s.cfg.HostsOf(ctx, row.DID); {
+			case err != nil:
+				return false, err
+			case now == source:
+				residents = append(residents, row.DID)
+			case len(history) > 0 && !slices.Contains(history, source):
+				return false, nil
+			}
+		}
+		cursor = page.Cursor
+	}
+	if len(residents) < leastResidents || slices.ContainsFunc(residents[:leastResidents], func(did string) bool {
 		c := &client.Call{Class: Hot}
-		status, err := s.ExportedHead(ctx, c, source, row.DID, 0)
+		status, err := s.ExportedHead(ctx, c, source, did, 0)
 		return err != nil || !status.Active || c.Redirected
-	})
+	}) {
+		return false, errKindUnknown
+	}
+	return true, nil
 }
 
 // checkKind warns once if a source's list of hosts does not fit what the operator says it is.

@@ -150,6 +150,27 @@ func lingeringStories() []story {
 		m.follow(m.relays[0])
 		m.escape(map[string]int{})
 		m.neverServes(m.people[0], 10*time.Minute)
+	}}, {"a relay keeps an archive and lists no hosts, and the first, middle and last of its accounts name it", func(m *mirror) {
+		relay, p := m.relays[0], m.people[0]
+		relay.fails["listHosts"] = http.StatusNotFound
+		home := p.host
+		for _, q := range []*person{p, m.people[len(m.people)/2], m.people[len(m.people)-1]} {
+			q.host = relay
+			m.operate(q)
+		}
+		m.follow(relay)
+		m.choose(p)
+		m.start()
+		time.Sleep(time.Minute)
+		m.with(func() {
+			p.host = home
+			m.operate(p)
+			m.publish(p, func(seq atp.Seq) []byte { return p.IdentityFrame(seq, "") })
+		})
+		m.converge()
+		m.with(func() { m.hold(relay, p, "takendown") })
+		time.Sleep(5 * time.Second)
+		m.neverServes(p, time.Minute)
 	}}, {"a relay is dropped two hours after its takedown", func(m *mirror) {
 		m.dropRelayAfter(2 * time.Hour)
 	}}, {"an announced deletion follows an #identity event", func(m *mirror) {

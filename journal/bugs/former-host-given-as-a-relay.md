@@ -24,3 +24,12 @@ The story is "it never describes itself". Other ways:
 
 **What remains.** This is still an inference, though one that accounts alone cannot arrange. A relay passes for a host if it has no `listHosts`, keeps an archive, and those three accounts all name it. With fewer than three allowed, the story of a relay with only one account failed.
 A host with neither `describeServer` nor three active accounts still needs the flag, unless it had shown its kind before.
+
+**Later still.** Three accounts could arrange that, by being the first, middle and last in an archiving relay's list. The inference now rests on what accounts cannot arrange:
+a source that lists one active account whose log has never named it is a relay. Anybody can join a relay's list, but nobody can take the others off it.
+32 accounts are drawn at random from each of the first four pages, and again every ten minutes, since a new relay's list changes. A host's leavers have named it once, so they count for neither.
+The story is "a relay keeps an archive and lists no hosts, ...", and it failed before.
+
+Asking for `describeRepo`, which only hosts serve, was not built: the hosts that lack `describeServer` are those that serve only the sync methods.
+
+What remains is a source that does all that a host does: every account that was drawn lives there or has done so, and it gives their exports.
