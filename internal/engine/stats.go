@@ -88,6 +88,8 @@ type Stats struct {
 	StreamLateSeconds float64            `json:"stream_late_s"`
 	// Replaying, from version.Seventh, is set while some shard that it leads reads the events of an outage.
 	Replaying bool `json:"-" cbor:"replaying,omitempty"`
+	// HostsSilent, from version.Seventh, is set unless hosts' own streams have lately brought those shards a commit.
+	HostsSilent bool `json:"-" cbor:"hosts_silent,omitempty"`
 	// Staleness and Unloaded are of the shards that the node leads.
 	Staleness staleness.Report     `json:"-" cbor:"staleness"`
 	Unloaded  staleness.HostSample `json:"-" cbor:"unloaded"`
@@ -139,6 +141,7 @@ func (n *Node) Stats() Stats {
 		s.HostStreams = n.hostStreams.Open()
 	}
 	s.StreamLateSeconds = n.streamDelay(s.RelayLateSeconds)
+	s.HostsSilent = n.env.Cover.HostsSilent() && n.cluster.ActiveVersion() >= version.Seventh
 	for i := range c.Lag {
 		s.Lag = append(s.Lag, c.Lag[i].Load())
 	}

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/staleness"
 )
 
 const (
@@ -61,18 +63,19 @@ func (f flow) silence(now time.Time) time.Duration {
 	return 0
 }
 
-// flowing reports whether some relay has lately had a new event.
+// flowing reports whether some relay has lately had a new event. One that a node reads after another has is not new.
 func (h *history) flowing() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	first := map[string]flow{} // by relay, that of the node which had its newest event first
 	for _, n := range h.nodes {
-		for _, f := range n.flows {
-			if f.samples > 0 && time.Since(f.heard) < streamDownAfter*time.Second {
-				return true
+		for relay, f := range n.flows {
+			if n.answered && f.samples > 0 && cmp.Or(cmp.Compare(f.newest, first[relay].newest), first[relay].heard.Compare(f.heard)) > 0 {
+				first[relay] = f
 			}
 		}
 	}
-	return false
+	return slices.ContainsFunc(slices.Collect(maps.Values(first)), func(f flow) bool { return time.Since(f.heard) < staleness.FlowLasts })
 }
 
 // eachRelay raises one alert for a relay, with the highest figure that any node has for it.

@@ -25,7 +25,18 @@ func TestARestartIsNoNewEvent(t *testing.T) {
 		for i, seq := range c.seqs {
 			f = f.after(firehose.Status{Connected: true, Seq: seq}, time.Now().Add(time.Duration(i+1-len(c.seqs))*time.Minute))
 		}
-		h := history{nodes: map[string]nodeSample{"a": {flows: map[string]flow{"relay": f}}}}
+		h := history{nodes: map[string]nodeSample{"a": {answered: true, flows: map[string]flow{"relay": f}}}}
 		require.Equal(t, c.want, h.flowing(), name)
+	}
+}
+
+func TestAnEventThatOneNodeReadsLateIsNotNew(t *testing.T) {
+	after := func(ago time.Duration, seq atp.Seq) nodeSample {
+		f := flow{}.after(firehose.Status{Connected: true, Seq: 50}, time.Now().Add(-time.Hour))
+		return nodeSample{answered: true, flows: map[string]flow{"relay": f.after(firehose.Status{Connected: true, Seq: seq}, time.Now().Add(-ago))}}
+	}
+	for seq, want := range map[atp.Seq]bool{60: false, 70: false, 71: true} {
+		h := history{nodes: map[string]nodeSample{"timely": after(time.Minute, 70), "late": after(0, seq)}}
+		require.Equal(t, want, h.flowing(), "the late one has come to %d", seq)
 	}
 }

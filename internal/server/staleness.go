@@ -51,14 +51,15 @@ func (s *Server) Staleness(ctx context.Context) (Staleness, error) {
 	now, nodes := s.history.recent()
 	var reports []staleness.Report
 	unloaded, onTime, flowing := staleness.HostSample{}, true, s.history.flowing()
-	unled := s.node.Shards()
+	unled, hostStreams, hostsHeard := s.node.Shards(), 0, false
 	for _, n := range nodes {
 		unled -= n.Leads
 		reports = append(reports, n.Staleness)
 		unloaded.Add(n.Unloaded)
-		flowing = flowing || n.HostStreams > 0 && now.CommitsPerS > 0
+		hostStreams, hostsHeard = hostStreams+n.HostStreams, hostsHeard || !n.HostsSilent
 		onTime = onTime && n.StreamLateSeconds <= promisedLag && n.OldestSeconds <= stallAfter && !n.Replaying
 	}
+	flowing = flowing || hostsHeard && hostStreams > 0 && now.CommitsPerS > 0
 	sum := Staleness{Report: staleness.Sum(reports), Dropped: droppedBy(nodes)}
 	names := slices.AppendSeq(slices.Collect(maps.Keys(unloaded)), maps.Keys(sum.Finds))
 	for _, g := range sum.Groups {

@@ -7,6 +7,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 )
 
+// FlowLasts is for how long one new event shows that the network is being heard.
+const FlowLasts = 15 * time.Second
+
 const (
 	// A Cover judges by the last one or two stretches. Its verdict outlasts that on a relay's delay.
 	coverStretch, coverLasts = 10 * time.Second, 40 * time.Second
@@ -22,6 +25,7 @@ type Cover struct {
 	mu           sync.Mutex
 	hosts        map[string]ownStream
 	last, before stretch
+	heardAt      time.Time // when a host's stream last brought a commit
 }
 
 // ownStream is the newest commit from a host's stream, and the age at which its latest came.
@@ -38,17 +42,24 @@ type stretch struct {
 
 // FromHost takes a sound commit from a host's own stream.
 func (c *Cover) FromHost(host string, rev atp.Rev, age time.Duration) {
-	if atp.IsCounter(rev) {
-		return
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.heardAt = time.Now(); atp.IsCounter(rev) {
+		return
+	}
 	if c.hosts == nil {
 		c.hosts = map[string]ownStream{}
 	}
 	if own, has := c.hosts[host]; has || len(c.hosts) < maxCovering {
 		c.hosts[host] = ownStream{max(own.newest, rev), age}
 	}
+}
+
+// HostsSilent reports whether no host's own stream has brought a commit for [FlowLasts].
+func (c *Cover) HostsSilent() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.heardAt) >= FlowLasts
 }
 
 // FromRelay takes a commit from a relay. held says that its repo had it already.
