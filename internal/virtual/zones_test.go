@@ -13,7 +13,12 @@ func TestZoneSeeds(t *testing.T) { playSeeds(t, "TestZoneChild", (defaultSeeds()
 
 func TestZoneChild(t *testing.T) { playPlan(t, drawZoneOutage) }
 
-func TestFiveCopiesSeeds(t *testing.T) { playSeeds(t, "TestFiveCopiesChild", (defaultSeeds()+49)/50) }
+func TestFiveCopiesSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes 20 minutes under the race detector, where TestNineNodesSeeds has five copies too")
+	}
+	playSeeds(t, "TestFiveCopiesChild", (defaultSeeds()+49)/50)
+}
 
 // TestFiveCopiesChild plays the next zone outage in which one of five copies is wiped, which few seeds draw.
 func TestFiveCopiesChild(t *testing.T) {
