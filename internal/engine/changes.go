@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -188,6 +189,9 @@ func (n *Node) AdvanceLog(ctx context.Context, shard int, past time.Time) error 
 	}
 	return err
 }
+
+// Stages times the commits that this node leads, or delivers.
+func (n *Node) Stages() *stages.Times { return &n.env.Stats.Stages }
 
 // ShardOf returns the shard that a repo belongs to.
 func (n *Node) ShardOf(did string) int { return n.cluster.ShardOf(did) }

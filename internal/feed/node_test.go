@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
+	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -62,6 +63,7 @@ func (n *memNode) ShardOf(did string) int {
 }
 func (n *memNode) ClusterID() string       { return "id" }
 func (n *memNode) RestoredFrom() string    { return "" }
+func (n *memNode) Stages() *stages.Times   { return nil }
 func (n *memNode) LogShift() uint64        { return 0 }
 func (n *memNode) Connected(string) func() { return func() {} }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -31,6 +32,8 @@ type Chunk[T any] struct {
 
 	value func() (T, error) // waits until Value has been rendered; nil without items
 	cost  int64
+	live  int       // how many items it has, if its shard feed has been at the end of the log
+	made  time.Time // of the first of those
 	feed  *shardFeed
 	last  bool // the shard feed's goroutine ends with it
 }
@@ -118,6 +121,9 @@ func (r *Reader[T]) Next(timeout <-chan time.Time) (c Chunk[T], ok bool, err err
 	}
 	if c.Value, err = c.value(); err != nil {
 		return Chunk[T]{}, false, fmt.Errorf("shard %d: %w", c.Shard, err)
+	}
+	if c.live > 0 {
+		r.sub.service.node.Stages().Observe(stages.Feed, time.Since(c.made), c.live)
 	}
 	return c, true, nil
 }

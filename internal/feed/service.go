@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -33,6 +34,7 @@ type Node interface {
 	ClusterID() string
 	RestoredFrom() string
 	LogShift() uint64
+	Stages() *stages.Times
 
 	OpenConsumer(ctx context.Context, shard int, o changelog.Opening) (changelog.Opened, error)
 	Connected(name string) (done func())

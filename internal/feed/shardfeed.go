@@ -207,6 +207,9 @@ func (r *Reader[T]) chunkOf(l *shardFeed, page changelog.Page) Chunk[T] {
 	c := Chunk[T]{Shard: l.shard, More: page.Path != "", Next: page.Next, feed: l}
 	if len(page.Items) > 0 {
 		r.sub.acks.sent(l.shard, page.Next)
+		if l.wasLive {
+			c.live, c.made = len(page.Items), changelog.TimeOf(page.Items[0].At)
+		}
 		c.value = sync.OnceValues(func() (T, error) {
 			if r.sub.recycle {
 				defer page.Recycle()

@@ -3,6 +3,7 @@ package replica
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -42,12 +43,13 @@ type applyTask struct {
 	request *pb.Message
 	members map[uint64]members // what the entries that change members led to, by index
 	lead    *Lead              // whose proposals these may be
+	at      time.Time
 }
 
 // apply hands committed entries to the applier. Changes of members take effect here.
 func (g *group) apply(m *pb.Message) {
 	g.touch()
-	task := applyTask{request: m, lead: g.lead}
+	task := applyTask{request: m, lead: g.lead, at: time.Now()}
 	for _, e := range m.Entries {
 		if changesMembers(e) {
 			g.changeMembers(e)
@@ -151,6 +153,7 @@ func (a *applier) commit(task applyTask, entries []*pb.Entry) []*pb.Entry {
 	a.index.Store(a.state.Index)
 	g.changed.Fire()
 	if own > 0 {
+		task.lead.committed = task.at
 		task.lead.noteApplied(own)
 	}
 	return entries

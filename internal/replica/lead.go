@@ -45,6 +45,8 @@ type Lead struct {
 	noRoom atomic.Bool
 	round  atomic.Pointer[probeRound] // of Confirm, while it lasts
 
+	committed time.Time // it belongs to the applier
+
 	mu        sync.Mutex
 	count     uint32
 	callbacks []func() // one for each unapplied proposal
@@ -86,6 +88,9 @@ func (l *Lead) Propose(repr []byte, applied func()) {
 	l.callbacks = append(l.callbacks, applied)
 	l.group.leave(func(box *mailbox) { box.proposals = append(box.proposals, proposal{l, repr}) })
 }
+
+// Committed is for Propose's callback. It returns when this node learnt that the entry was committed.
+func (l *Lead) Committed() time.Time { return l.committed }
 
 // refuse ends the Lead, since later proposals build on the one that is too large. The
 // election waits a second, in case the next Lead begins with the same write.

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/staleness"
 )
 
@@ -29,6 +30,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out := metricSink(ch)
 	out.gauge("ready", "Whether this node can answer.", one(c.server.node.Ready() == nil))
 	out.node(c.server.node.Stats())
+	out.stages(c.server.node.Stages())
 	out.cluster(c.server.scraped.get(c.server.status))
 }
 
@@ -79,6 +81,19 @@ func (out metricSink) node(s engine.Stats) {
 		out.gauge("stream_served_shards", "Shards whose frames this node passes to other nodes.", float64(stream.Served), "relay", stream.URL)
 		out.counter("stream_frames_total", "Frames read from the relay.", stream.Frames, "relay", stream.URL)
 		out.counter("stream_losses_total", "Times that frames may have been missed.", stream.Losses, "relay", stream.URL)
+	}
+}
+
+func (out metricSink) stages(times *stages.Times) {
+	for stage := range times {
+		h, count, buckets := &times[stage], uint64(0), map[float64]uint64{}
+		for i := range h.Buckets {
+			if count += uint64(h.Buckets[i].Load()); i < len(stages.Bounds) {
+				buckets[stages.Bounds[i].Seconds()] = count
+			}
+		}
+		desc := describe("stage_seconds", "Time that live commits spend in each stage.", "stage", stages.Stage(stage).String())
+		out <- prometheus.MustNewConstHistogram(desc, count, float64(h.Micros.Load())/1e6, buckets)
 	}
 }
 

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +51,9 @@ func TestAStallRaisesAnAlertAndAQuietStreamDoesNot(t *testing.T) {
 	require.EqualValues(t, quiet.Net.NumRepos(), status.Repos.Synchronized)
 	require.Equal(t, quiet.Net.Stats().Commits, status.Nodes["local"].Commits)
 	awaitMetric(quiet, `atmirror_cluster_repos{state="synchronized"} 40`)
+	for _, stage := range []string{"read", "queue", "apps", "entry", "raft", "apply"} {
+		awaitMetric(quiet, fmt.Sprintf(`atmirror_stage_seconds_count{stage=%q} %d`, stage, quiet.Net.Stats().Commits))
+	}
 
 	close(unstick)
 	awaitMetric(stalled, metric+"0")

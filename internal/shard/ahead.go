@@ -7,6 +7,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -51,24 +52,29 @@ func (l *Leader) hintsFor(did string) checkHints {
 }
 
 // checkInRuns returns a function that waits for each frame's event, which is nil if the frame is malformed.
-func (l *Leader) checkInRuns(frames []firehose.Frame) (event func(i int) *verify.Event) {
+func (l *Leader) checkInRuns(frames []firehose.Frame) (event func(i int) (_ *verify.Event, checked time.Time)) {
 	events := make([]*verify.Event, len(frames))
 	var waits []func()
+	ends := make([]time.Time, len(frames)/runFrames+1)
 	for first := 0; first < len(frames); first += runFrames {
-		check := func() { l.checkRun(frames[first:min(first+runFrames, len(frames))], events[first:]) }
+		check := func() {
+			ends[first/runFrames] = l.checkRun(frames[first:min(first+runFrames, len(frames))], events[first:])
+		}
 		if first == 0 {
 			waits = append(waits, sync.OnceFunc(func() { l.env.Pacer.Turn(frames[0].At, check) }))
 		} else {
 			waits = append(waits, l.env.Pacer.CheckAhead(frames[first].At, check))
 		}
 	}
-	return func(i int) *verify.Event {
+	return func(i int) (*verify.Event, time.Time) {
 		waits[i/runFrames]()
-		return events[i]
+		return events[i], ends[i/runFrames]
 	}
 }
 
-func (l *Leader) checkRun(frames []firehose.Frame, events []*verify.Event) {
+func (l *Leader) checkRun(frames []firehose.Frame, events []*verify.Event) (ended time.Time) {
+	times, began := &l.env.Stats.Stages, time.Now()
+	times.Observe(stages.Dispatch, began.Sub(frames[0].At), len(frames))
 	var keys [runFrames]verify.Key
 	for i, f := range frames {
 		if ev, err := verify.ParseEvent(f.Data); err == nil {
@@ -82,6 +88,9 @@ func (l *Leader) checkRun(frames []firehose.Frame, events []*verify.Event) {
 			events[i].Prepare(key)
 		}
 	}
+	ended = time.Now()
+	times.Observe(stages.Verify, ended.Sub(began), len(frames))
+	return ended
 }
 
 // keyFor returns the key to check ev with, or none if the checks would be wasted.

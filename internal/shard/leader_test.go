@@ -39,6 +39,8 @@ type shortLead struct {
 func (l *shortLead) Context() context.Context { return l.ctx }
 func (l *shortLead) Strained() bool           { return false }
 
+func (*shortLead) Committed() time.Time { return time.Now() }
+
 func (l *shortLead) Propose(repr []byte, applied func()) {
 	l.entries <- func() {
 		batch := l.db.NewBatch()

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -131,7 +132,7 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 	l, b := s.l, s.begin(batch)
 	event := l.checkInRuns(batch.Frames)
 	for i, f := range batch.Frames {
-		ev := event(i)
+		ev, checked := event(i)
 		if ev == nil {
 			l.env.Stats.Rejected.Add(1)
 			s.finish(b)
@@ -152,8 +153,11 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 			if sampled {
 				r.noteAge(s.source.Origin, ev.Rev, f.At)
 			}
+			began, held := time.Now(), r.Rev
 			r.afterGap(gap, ev)
-			r.take(s.source.Origin, ev, f)
+			if r.take(s.source.Origin, ev, f); r.Rev != held {
+				l.timeCommit(ev.Rev, f.At, checked, began)
+			}
 		}, func(*entry.Ticket) {
 			room.Release(weight)
 			s.finish(b)
@@ -216,6 +220,16 @@ func (r *repo) noteAge(source string, rev atp.Rev, arrived time.Time) {
 		note = r.l.env.Pacer.Arrived
 	}
 	note(source, clock.Steady(arrived).Sub(rev.Time()), time.Now())
+}
+
+// timeCommit follows a live commit's step on its repo's queue.
+func (l *Leader) timeCommit(rev atp.Rev, arrived, checked, began time.Time) {
+	times := &l.env.Stats.Stages
+	if !atp.IsCounter(rev) {
+		times.Observe(stages.Read, clock.Steady(arrived).Sub(rev.Time()), 1)
+	}
+	times.Observe(stages.Queue, began.Sub(checked), 1)
+	times.Observe(stages.Apps, time.Since(began), 1)
 }
 
 // take handles a live frame.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
 )
@@ -32,6 +33,7 @@ var ErrStopped = errors.New("the shard's leader has stopped")
 type Lead interface {
 	Context() context.Context
 	Propose(repr []byte, applied func())
+	Committed() time.Time
 	Confirm(context.Context) error
 	Strained() bool
 	Resign()
@@ -42,6 +44,7 @@ type Ticket struct {
 	applied        chan struct{}
 	arrivals       []time.Time   // of the commits in it
 	held           time.Duration // how long its last commit waited for it to close
+	closed         time.Time
 	after, finally []func()
 }
 
@@ -64,9 +67,10 @@ type Entry struct {
 	ticket     *Ticket
 	states     []*stateChange
 	closing    []func(*store.Writes)
-	lateBytes  int       // that those will write
-	due        int64     // when it closes, in Unix nanoseconds
-	lastCommit time.Time // when the latest live commit was submitted
+	lateBytes  int         // that those will write
+	due        int64       // when it closes, in Unix nanoseconds
+	submitted  []time.Time // of its live commits
+	lastCommit time.Time   // when the latest live commit was submitted
 }
 
 // After has fn run if the entry is applied. It must not block.
@@ -293,7 +297,10 @@ func (l *Log) closeLocked() {
 	}
 	e.PutHeader(&l.header)
 	t := e.ticket
-	t.held = time.Since(e.lastCommit)
+	t.held, t.closed = time.Since(e.lastCommit), time.Now()
+	for _, at := range e.submitted {
+		l.Stats.Stages.Observe(stages.Entry, t.closed.Sub(at), 1)
+	}
 	repr := e.Repr()
 	if &repr[0] == &l.draft[0] {
 		repr = slices.Clone(repr)
@@ -320,6 +327,10 @@ func (l *Log) applied(t *Ticket) {
 	}
 	if len(t.arrivals) > 0 {
 		l.OnLag(least-t.held, now)
+	}
+	if len(t.arrivals) > 0 {
+		l.Stats.Stages.Observe(stages.Raft, l.Lead.Committed().Sub(t.closed), len(t.arrivals))
+		l.Stats.Stages.Observe(stages.Apply, now.Sub(l.Lead.Committed()), len(t.arrivals))
 	}
 	run(t.after)
 	run(t.finally)

@@ -22,6 +22,8 @@ type instantLead struct {
 	entries chan []byte
 }
 
+func (instantLead) Committed() time.Time { return time.Now() }
+
 func (l instantLead) Propose(repr []byte, applied func()) {
 	l.entries <- repr
 	go applied()

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/stages"
 )
 
 // LagBounds are the upper bounds of the lag histogram's buckets.
@@ -20,7 +22,8 @@ type Stats struct {
 	Lag      [len(LagBounds) + 1]atomic.Int64
 	LagNanos atomic.Int64
 	// Late counts the commits that were still waiting after the promised lag.
-	Late atomic.Int64
+	Late   atomic.Int64
+	Stages stages.Times
 }
 
 // Observe counts some commits that took so long.
