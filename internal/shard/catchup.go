@@ -93,5 +93,6 @@ func (l *Leader) catchUpInbox(did string) error {
 // wake calls for no fetch of a listed revision that the backlog may have.
 func (r *repo) wake(w actor.World) {
 	w.StreamBehind = w.StreamBehind || r.catchUp.on
+	r.l.fail(r.awaitRelays(w))
 	r.Wake(w)
 }

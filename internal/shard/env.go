@@ -96,6 +96,7 @@ type Env struct {
 	replaced   replacedBudget
 	listed     listedHosts
 	committed  committedHosts
+	awake      awakeClock
 	last       lastCommit // from any stream
 	lastByHost sync.Map   // host -> *lastCommit
 }

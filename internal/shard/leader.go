@@ -46,6 +46,7 @@ type Leader struct {
 
 	directory     directoryState
 	streams       []*stream
+	overtaken     moment // the date at which a commit from a host's stream last had to wait
 	timers        timers
 	expected      expected
 	reviews       reviews
@@ -237,6 +238,7 @@ func (l *Leader) housekeep() error {
 	// Waking on the second lets all shards share one sync.
 	for syncx.Sleep(l.ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
 		l.noteClock()
+		l.env.awake.tick()
 		l.fail(l.surveyStaleness())
 		l.states.Expire()
 		l.log.CloseStaleLayer()

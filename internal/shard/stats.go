@@ -20,20 +20,44 @@ type Stats struct {
 	Lookups, Parks, Folds atomic.Int64
 }
 
+// awakeClock stands still while no leader runs, as in a paused process. A stream that was not read has not been quiet.
+type awakeClock struct {
+	mu      sync.Mutex
+	ticked  time.Time
+	skipped atomic.Int64 // nanoseconds
+}
+
+// tick is called every second, and returns the time.
+func (c *awakeClock) tick() time.Time {
+	const slack = 2 * time.Second
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	if !c.ticked.IsZero() {
+		c.skipped.Add(int64(max(0, now.Sub(c.ticked)-slack)))
+	}
+	c.ticked = now
+	return c.at(now)
+}
+
+func (c *awakeClock) at(t time.Time) time.Time {
+	return clock.Steady(t).Add(-time.Duration(c.skipped.Load()))
+}
+
 // lastCommit is the latest commit to have arrived from somewhere.
 type lastCommit struct {
 	rev   atomic.Uint64
-	at    atomic.Int64 // Unix nanoseconds, by clock.Steady
+	at    atomic.Int64 // Unix nanoseconds, by the awakeClock
 	noted atomic.Bool  // its host is among Env.committed
 }
 
 func (c *lastCommit) set(rev atp.Rev, at time.Time) {
 	c.rev.Store(uint64(rev))
-	c.at.Store(clock.Steady(at).UnixNano())
+	c.at.Store(at.UnixNano())
 }
 
-func (c *lastCommit) before(rev atp.Rev, date time.Time) bool {
-	flowing := clock.Steady(time.Now()).Sub(time.Unix(0, c.at.Load())) < 15*time.Second // It outlasts a reconnect.
+func (c *lastCommit) before(rev atp.Rev, date, now time.Time) bool {
+	flowing := now.Sub(time.Unix(0, c.at.Load())) < 15*time.Second // It outlasts a reconnect.
 	last := atp.Rev(c.rev.Load())
 	if atp.IsCounter(rev) {
 		return flowing && last < rev
@@ -83,12 +107,12 @@ func (c *committedHosts) note(host string, last *lastCommit) {
 // are counters, which cannot be compared with any other host's.
 func (e *Env) streamBefore(host string, rev atp.Rev) bool {
 	own, heard := e.lastByHost.Load(host)
-	date := e.Wall.Now()
-	return e.last.before(rev, date) || heard && (len(e.Sources) > 1 || atp.IsCounter(rev)) && own.(*lastCommit).before(rev, date)
+	date, now := e.Wall.Now(), e.awake.tick()
+	return e.last.before(rev, date, now) || heard && (len(e.Sources) > 1 || atp.IsCounter(rev)) && own.(*lastCommit).before(rev, date, now)
 }
 
 func (e *Env) sawEvent(host string, rev atp.Rev, at time.Time) {
-	if !atp.IsCounter(rev) {
+	if at = e.awake.at(at); !atp.IsCounter(rev) {
 		e.last.set(rev, at)
 	}
 	if host != "" {

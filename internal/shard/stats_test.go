@@ -2,6 +2,7 @@ package shard
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,22 @@ func TestAListingWaitsForAStreamHoweverFarBehind(t *testing.T) {
 	require.False(t, e.streamBefore("", rev(-time.Hour)), "its host's clock is wrong")
 	e.sawEvent("", rev(time.Hour), now.Add(-time.Minute))
 	require.False(t, e.streamBefore("", rev(30*time.Minute)), "the stream is quiet")
+}
+
+func TestAPausedNodeDoesNotTakeItsStreamForQuiet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var e Env
+		listed := atp.RevAt(time.Now(), 0)
+		e.sawEvent("", atp.RevAt(time.Now().Add(-10*time.Second), 0), time.Now())
+		require.True(t, e.streamBefore("", listed))
+		time.Sleep(30 * time.Second)
+		require.True(t, e.streamBefore("", listed), "BROKEN: commits that wait at the relay would be fetched")
+		for range 15 {
+			time.Sleep(time.Second)
+			e.streamBefore("", listed)
+		}
+		require.False(t, e.streamBefore("", listed), "the stream is quiet")
+	})
 }
 
 func TestAListingWaitsForTheLateSourceOfSeveral(t *testing.T) {

@@ -88,6 +88,9 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 		r.Unannounced(w, recentEvidence) // Relays that fail this host may fail the account's next one too.
 	}
 	outcome := r.takeCommit(w, ev, firehose.Frame{Data: f.Data, At: arrived})
+	if outcome == actor.Gap || outcome == actor.Wait {
+		l.overtaken.set(w.Wall())
+	}
 	unsound := outcome == actor.Reject && !r.Behind // A lax host's commits are rejected too, but they are signed.
 	if outcome == actor.Wait {
 		unsound = r.Key == "" || !r.Active() || ev.Verify(r.Key) != nil
@@ -99,6 +102,26 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 		l.env.Cover.FromHost(r.Host, use.Rev, l.env.ageAt(use.Rev, arrived))
 	}
 	return use
+}
+
+// awaitRelays puts off the fetch for a gap that a host's stream may have shown only by running ahead of the relays.
+// It begins where the quickest shard is, so a slower one has yet to get the commits before.
+func (r *repo) awaitRelays(w actor.World) error {
+	l := r.l
+	if !r.Behind || r.Inbox == 0 || r.FetchAt == 0 || r.FetchAt > w.Now {
+		return nil
+	}
+	rows, err := l.view.Inbox(r.ID, "", 1)
+	if len(rows) == 0 {
+		return err
+	}
+	// An earlier leader may have taken the frame.
+	date := min(l.dateOf(firehose.Frame{Data: rows[0].Frame}), max(l.overtaken.get(), l.clock.start-w.Ahead))
+	reached := slices.ContainsFunc(l.streams, func(s *stream) bool { return s.date.get() >= date })
+	if !reached && (l.streamBehind() || l.env.streamBefore(r.Host, atp.RevAt(date.Std(), 0))) {
+		r.FetchAt = w.Now.Add(actor.HintGrace)
+	}
+	return nil
 }
 
 // ageAt returns how old a commit was when it arrived, by its host's clock.

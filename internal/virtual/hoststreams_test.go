@@ -1,14 +1,17 @@
 package virtual
 
 import (
+	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/memnet"
 	"github.com/larkfeed/atmirror/sim"
 	"github.com/larkfeed/atmirror/sim/scenario"
 )
@@ -112,6 +115,19 @@ var hostStreamStories = []relayStory{
 		r.commitFor(15*time.Second, r.all)
 		require.Equal(r.t, []int{0, 0, 0}, r.subscribers())
 		r.requireNoRepair(time.Second)
+	}},
+	{"hosts' streams begin ahead of a shard that is behind", 3, threeHosts, func(r *relayRun) {
+		r.commitFor(30*time.Second, r.all) // The leads spread meanwhile.
+		relay := netip.MustParseAddrPort(strings.TrimPrefix(r.world.RelayURL(), "http://"))
+		isRelay := func(a netip.AddrPort) bool { return a == relay }
+		mendOne := r.nodes.net.Begin(memnet.Trouble{From: worldMachine, To: 1, Server: isRelay, Rate: 4000})
+		r.commitFor(6*time.Second, r.all)
+		mendAll := r.nodes.net.Begin(memnet.Trouble{From: worldMachine, To: memnet.Anyone, Server: isRelay, Cut: true})
+		r.commitFor(15*time.Second, r.all)
+		require.Equal(r.t, []int{1, 1, 1}, r.subscribers())
+		mendOne()
+		mendAll()
+		r.requireNoRepair(20 * time.Second)
 	}},
 	{"the only relay is silent", 1, threeHosts, func(r *relayRun) {
 		r.commitFor(50*time.Second, r.on(0))
