@@ -32,10 +32,19 @@ The saved position waits for the write, and the row goes once the verdict is ack
 
 A check that has failed for three days in one hub's memory ends, as before. One that is crowded out again and again ends after 30 days.
 
-## Left
+## A late verdict and a move
 
-A verdict that comes after its minute is in no log, so the next hub does not hold it. If a slow client has it at a move, and the account changes within the hold, the old event can be applied last (`TestALateVerdictIsHeldAfterAMove`).
-Sending every identity event twice in the minute after a move would end that, and would make each returning account wait.
+A verdict that comes after its minute is in no log, so the next hub cannot hold it. A slow client that had it at a move could apply it after the account's next status or handle.
+
+| Option | |
+|---|---|
+| Hold each account that has a row | Rows are by slot, there can be millions, and a row goes with the first ack of a verdict that went out twice. |
+| Mark a row before its verdict goes out | A write before each late verdict, and a second kind of row to read before the log. |
+| Hold every identity event after a move | A takedown would be a minute late. |
+| **Send it at once, and again when the hold ends** | Chosen. It stores nothing, and only the account's latest event is repeated. Nothing waits for that echo, so a returning account is not delayed. |
+
+A first load's identity event has no echo, since a backfill has thousands a second. That leaves an account which is untracked, renamed, tracked and loaded again, all within the hold.
+`TestALateVerdictIsHeldAfterAMove` failed before.
 
 ## Tests
 

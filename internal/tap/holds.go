@@ -103,11 +103,11 @@ func (h *holds) of(r *run) func(func(hold) bool) {
 // stop reports whether a run must wait. The log may no longer have what another hub has sent of a deleted account.
 func (h *holds) stop(r *run) bool {
 	for held := range h.of(r) {
-		if held.order < r.order {
+		if held.order < r.order || r.echo {
 			return true
 		}
 	}
-	return r.deletion && (h.unknown != nil || h.has(r.did, anyPath))
+	return r.echo && h.unknown != nil || r.deletion && (h.unknown != nil || h.has(r.did, anyPath))
 }
 
 // foretold reports whether a copy of a deletion has gone ahead, perhaps from an earlier queue.
@@ -169,6 +169,28 @@ func (q *queue) foretellLocked(r *run) *run {
 	early.events, early.order = slices.Clone(r.events), r.order-1 // The last copy waits for its hold, and so begins no other.
 	q.insertLocked(&early)
 	return &early
+}
+
+func isIdentity(r *run) bool { return r.identity }
+func isNoEcho(r *run) bool   { return !r.echo }
+
+// echoLocked has an account's latest identity event come once more after a move. The last hub may have sent a
+// handle's late verdict, which is in no log, and a slow client would apply that last. Nothing waits for the echo.
+func (q *queue) echoLocked(l *repoQueue, r *run) {
+	if !r.identity || r.echo {
+		return
+	}
+	w, due := &q.windows[r.shard], r.urgent
+	if at := slices.IndexFunc(l.aside, func(r *run) bool { return r.echo }); at >= 0 {
+		q.discardLocked(l.aside[at])
+		l.aside, due = slices.Delete(l.aside, at, at+1), true
+	}
+	if due && w.holds.unknown != nil && !r.deletion {
+		echo := *r
+		echo.events, echo.echo, echo.passed, echo.status = slices.Clone(r.events), true, true, false
+		q.insertLocked(&echo)
+		l.aside, w.stopped[r.did] = append(l.aside, &echo), l
+	}
 }
 
 // follow notes that another hub had a shard until a connection took it over. That one may go on reading until its next audit.

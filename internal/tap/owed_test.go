@@ -10,13 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/handles"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // storedChecks is an [owedStore] in memory.
@@ -65,9 +63,31 @@ func TestALateVerdictIsHeldAfterAMove(t *testing.T) {
 
 	r.move(saved)
 	r.append(0, app.Change{Kind: app.Status, DID: alice, Since: 1, Rev: 1, Handle: "a.example.com", Status: "takendown"})
+	require.Equal(t, []string{"takendown"}, r.after(0))
+	r.move(r.saved())
+	require.Equal(t, []string{"takendown"}, r.after(0))
+	r.reread()
 	r.after(0)
-	last := r.after(r.queue.holdFor)
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, []string{"takendown"}, last) })
+	require.Equal(t, []string{"takendown"}, r.after(r.queue.holdFor))
+}
+
+func TestOnlyTheLatestIdentityEventComesAgainAfterAMove(t *testing.T) {
+	r := newRig(t, 1)
+	r.move([]uint64{0})
+	r.now = r.now.Add(leaseFor)
+	status := func(status string) {
+		r.append(0, app.Change{Kind: app.Status, DID: alice, Since: 1, Rev: 1, Status: status})
+	}
+	status("takendown")
+	status("")
+	r.commit("create a")
+	require.Equal(t, []string{"takendown", "active", "create a"}, r.after(0))
+	require.Equal(t, []string{"active"}, r.after(r.queue.holdFor))
+	status("takendown")
+	require.Equal(t, []string{"takendown"}, r.after(0))
+	require.Empty(t, r.after(r.queue.holdFor))
+	require.Equal(t, r.ends, r.saved())
+	require.Zero(t, r.queue.unacked)
 }
 
 // Memory has room for a fifth of the checks. Sites are silent for hours, and some for good, while handles change, accounts are hidden and hubs stop.

@@ -48,6 +48,7 @@ type run struct {
 	deletion bool   // of the account
 	passed   bool   // Later events of its repo may have gone ahead.
 	foretold bool   // A copy has gone ahead of its hold.
+	echo     bool   // It is a copy that follows when the last hub's events can no longer come.
 	settles  uint64 // the slot of the stored check that its ack ends, or 0
 	replaces point  // is that of an unsent event whose news it brings, if any
 
@@ -255,11 +256,15 @@ func (q *queue) leaveLocked(r *run) {
 func (q *queue) releaseLocked(did string, l *repoQueue) {
 	w := &q.windows[l.shard]
 	for len(l.waiting) > 0 && (l.open == 0 || l.waiting[0].group == l.group) {
-		if r := l.waiting[0]; !w.holds.stop(r) {
+		if r := l.waiting[0]; r.echo && slices.ContainsFunc(l.waiting[1:], isIdentity) {
+			q.discardLocked(pop(&l.waiting))
+		} else if !w.holds.stop(r) {
 			l.group, l.open = r.group, l.open+1
+			q.echoLocked(l, r)
 			q.setLocked(pop(&l.waiting), ready)
-		} else if w.stopped[did] = l; r.deletion && !w.holds.foretold(r) && len(l.aside) == 0 {
+		} else if w.stopped[did] = l; r.deletion && !w.holds.foretold(r) && !slices.ContainsFunc(l.aside, isNoEcho) {
 			l.group, l.open = 0, l.open+1
+			q.echoLocked(l, r)
 			q.setLocked(q.foretellLocked(r), ready)
 		} else if r.status || len(r.events) > 1 {
 			return
@@ -272,6 +277,12 @@ func (q *queue) releaseLocked(did string, l *repoQueue) {
 	} else if idle {
 		delete(q.repoQueues, did)
 	}
+}
+
+// discardLocked finishes a run that need not be sent.
+func (q *queue) discardLocked(r *run) {
+	q.unacked -= r.left
+	q.setLocked(r, done)
 }
 
 func (q *queue) setLocked(r *run, to state) {

@@ -169,8 +169,7 @@ func (q *queue) decideLocked(did string, chosen *run) {
 		case r == chosen:
 			q.enterLocked(r)
 		case !c.loose:
-			q.unacked -= r.left
-			q.setLocked(r, done)
+			q.discardLocked(r)
 		}
 	}
 	*c = uncheckedHandle{}
@@ -190,8 +189,7 @@ func (q *queue) loosenLocked(c *uncheckedHandle) {
 	for _, r := range []**run{meanwhile, later} {
 		if *r != nil {
 			kept := **r
-			q.unacked -= kept.left
-			q.setLocked(*r, done)
+			q.discardLocked(*r)
 			*r = &kept
 		}
 	}

@@ -8,7 +8,7 @@ An independent, model-run test of the real programs, on four cores of a very bus
 |---|---|---|
 | The app keeps `handle.invalid` after a restart or a large backfill (handles-1). | Checks waited in memory. | Fixed: [stored checks](../stored-handle-checks.md) |
 | An account's return waits two holds after a move. | Both copies of its deletion began one. | Fixed: `TestAReturnWaitsOneHoldAfterAMove` |
-| A slow client can apply a handle's late verdict after a newer identity event, if the hub moves in between. Found by reading. | The verdict is in no log, so the next hub does not hold it. | Open: `TestALateVerdictIsHeldAfterAMove` |
+| A slow client can apply a handle's late verdict after a newer identity event, if the hub moves in between. Found by reading. | The verdict is in no log, so the next hub does not hold it. | Fixed later: `TestALateVerdictIsHeldAfterAMove` |
 | While the hub moves more often than once a hold, a held delete never goes. A recorded run with a fault every 4 s had one wait for 155 s. | Each hub sends the create again, and holds it anew. | Open. It only delays. A second saved position would end it. |
 
 ## What held
