@@ -74,3 +74,9 @@ The cost for an honest labeler that skips is one short connection in ten seconds
 
 It counted as whole once it had caught up with the stream. Setting `Cut` would have needed no new field, but stops every shard's `HeardAt` for a whole pass, which can take hours. So the place has `ListedAt`, and a pass that began before a recovery starts again.
 A shard recovered from a backup was worse than the reported case: it went on in the same run, so no pass was even owed. While a labeler's listing fails, the recovery waits, or needs `--accept-partial`.
+
+## Where the stream's end was left
+
+While a history is read again, a second connection follows the stream's end. Its place was in the follower's memory, and lasted two minutes. After a move or a longer pause it began at the end, so a label was served beside one whose retraction had come in between.
+Each batch now carries that place to the shards (`Place.Newest`, from version 7), and it has no time limit: reading on from it is no more than any catching up. A shard that missed such a batch refuses the next, so the follower begins again from there.
+The number names no account, and a restore only brings back a lower one. A labeler that has renumbered its stream still begins at the end. `TestNoRetractionIsOvertakenWhenAnotherFollowerTakesOver` failed before.

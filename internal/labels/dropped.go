@@ -110,7 +110,7 @@ func regainDropped(v store.View, w *store.Writes, b Batch, place Place) (startsO
 		return nil
 	})
 	if startsOver {
-		w.Set(v.Shard.LabelKey(kindPlace).Str(b.Labeler), encode(Place{HeardAt: place.HeardAt, Cut: cut, ListedAt: place.ListedAt, Unverified: place.Unverified}))
+		w.Set(v.Shard.LabelKey(kindPlace).Str(b.Labeler), encode(Place{HeardAt: place.HeardAt, Cut: cut, ListedAt: place.ListedAt, Unverified: place.Unverified, Newest: b.Place.Newest}))
 	}
 	return startsOver, err
 }

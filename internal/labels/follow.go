@@ -60,7 +60,7 @@ type Follower struct {
 
 	comparison comparison
 	last       ending
-	newestSent atomic.Pointer[newestSent]
+	newestSent atomic.Int64 // as [Place.Newest]
 }
 
 // source is what a run reads, and how.
@@ -105,6 +105,7 @@ func (f *Follower) connect(ctx context.Context) error {
 	}
 	served := false
 	for _, p := range places {
+		f.newestSent.Store(max(f.newestSent.Load(), p.Newest))
 		if served = served || p.HeardAt != 0; p.Cut {
 			f.comparison.inheritCut(p)
 		}
@@ -116,7 +117,7 @@ func (f *Follower) connect(ctx context.Context) error {
 	}
 	if err = f.read(ctx, src, from, served); errors.Is(err, errFutureCursor) || errors.Is(err, errRenumbered) {
 		f.Logger.Warn("a labeler's stream is read again from its start", "labeler", f.Labeler, "why", err)
-		f.newestSent.Store(nil)
+		f.newestSent.Store(0)
 		return f.read(ctx, src, start, served)
 	}
 	return err

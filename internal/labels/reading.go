@@ -55,6 +55,7 @@ type reading struct {
 	count      int
 	bytes      int
 	reachedAll bool  // the last batches
+	missed     bool  // A shard has not been given some of its labels.
 	newestSeq  int64 // the highest that it has taken from the stream's end
 	warn       rate.Sometimes
 }
@@ -328,7 +329,7 @@ const neverFollows = math.MaxInt64
 func (r *reading) send(ctx context.Context, toAll bool) error {
 	at, batches := r.provenPlace(), map[int]Batch{}
 	if at.Cut = r.comparison.cut.Load(); r.checked {
-		at.ListedAt = r.comparison.listedAt.Load()
+		at.ListedAt, at.Newest = r.comparison.listedAt.Load(), r.newestSent.Load()
 	}
 	for s := range r.Shards {
 		if toAll || r.pending[s] != nil || r.unverified[s] != nil {
@@ -339,8 +340,10 @@ func (r *reading) send(ctx context.Context, toAll bool) error {
 	followed, err := r.Send(ctx, maps.Clone(batches))
 	r.reachedAll = len(followed) >= len(batches)
 	for s, b := range batches {
-		// A held place would not show the shard that it has missed something.
-		if r.sent[s] = at.Seq; !followed[s] && (b.After == neverFollows || r.skipping.holds() && len(b.Labels)+len(b.Unverified) > 0) {
+		missed := !followed[s] && len(b.Labels)+len(b.Unverified) > 0
+		r.missed = r.missed || missed
+		// A place that is held, or behind the stream's end, would not show the shard that it has missed something.
+		if r.sent[s] = at.Seq; b.After == neverFollows && !followed[s] || missed && (r.skipping.holds() || r.newestSeq > at.Seq) {
 			r.sent[s] = neverFollows
 		}
 	}

@@ -43,6 +43,8 @@ type Place struct {
 	ListedAt int64 `cbor:",omitempty"`
 	// Unverified is the ID of a run that has met a label which the shard lacks and cannot verify, until a later run is whole.
 	Unverified uint64 `cbor:",omitempty"`
+	// Newest is a frame up to which every shard has been given the stream's end, whatever the run. It too is from version.Seventh.
+	Newest int64 `cbor:",omitempty"`
 }
 
 // Received is a label with the sequence number of its frame, which orders those of one time. It is 0 for one from queryLabels.
@@ -75,7 +77,7 @@ type Batch struct {
 // Parts splits a batch into those that one write each can hold. Only the last moves the shard's place on.
 func (b Batch) Parts() (parts []Batch) {
 	part := b
-	part.Place, part.Unverified = Place{Run: b.Place.Run, Seq: b.After}, nil
+	part.Place, part.Unverified = Place{Run: b.Place.Run, Seq: b.After, Newest: b.Place.Newest}, nil
 	from, size := 0, 0
 	for i, r := range b.Labels {
 		if size >= batchBytes {
