@@ -84,6 +84,8 @@ type Config struct {
 	OnTrust func() error
 	// OnLoneCopy, if set, is called as the only member starts on a copy of its directory. An error stops it.
 	OnLoneCopy func() error
+	// LastLed, if set, returns a time at which the data in DB has had a leader, or zero.
+	LastLed func() time.Time
 	// DeadAfter is how long a node may be silent before it is replaced.
 	DeadAfter time.Duration
 

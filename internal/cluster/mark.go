@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,7 +20,7 @@ const markName = "mark"
 
 // copied reports whether the node's directory is known to be a copy.
 func (c *Cluster) copied() bool {
-	if c.file.Format < version.Sixth && c.nodeFileIsCopy() {
+	if c.file.Format < version.Sixth && (c.nodeFileIsCopy() || c.isYoungerThanItsData()) {
 		return true
 	}
 	f, err := c.cfg.FS.Open(c.markPath())
@@ -39,7 +40,21 @@ func (c *Cluster) nodeFileIsCopy() bool {
 	}
 	defer f.Close()
 	info, err := f.Stat()
-	return err == nil && birth(f) > fmt.Sprintf("%d.%09d", info.ModTime().Unix(), info.ModTime().Nanosecond())
+	return err == nil && isBornAfter(f, info.ModTime())
+}
+
+// isYoungerThanItsData shows any other copy: the original's directory was there before its shards had a leader.
+func (c *Cluster) isYoungerThanItsData() bool {
+	dir, err := c.cfg.FS.OpenDir(c.cfg.FS.PathJoin(c.cfg.Dir, raftDir))
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	return c.cfg.LastLed != nil && isBornAfter(dir, c.cfg.LastLed())
+}
+
+func isBornAfter(f vfs.File, t time.Time) bool {
+	return !t.IsZero() && birth(f) > fmt.Sprintf("%d.%09d", t.Unix(), t.Nanosecond())
 }
 
 // noteLoneCopy precedes a new mark. Without a peer, nothing shows whether the original went on after it was copied.

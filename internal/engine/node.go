@@ -262,7 +262,7 @@ func (n *Node) wire() {
 	cfg, env := n.cfg, n.env
 	member := cfg.member(n.db)
 	member.OnLead, member.OnTrust, member.Overloaded = n.lead, n.noteTrust, env.Pacer.Overloaded
-	member.OnLoneCopy = n.noteLoneCopy
+	member.OnLoneCopy, member.LastLed = n.noteLoneCopy, n.lastLed
 	n.moments = layers.NewMoments(n.db, memory.Share(256<<20, 32))
 	member.Watcher = n.moments
 	member.OnWrite = func(s uint16, batch []byte) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
@@ -37,6 +38,9 @@ func hasNoTrouble(h *store.Header) bool { return h.Repos.Troubled() == 0 }
 
 // raise fits the header that a new leader has read to this program. It goes out with the first entry.
 func raise(h *store.Header) {
+	if h.Format != 0 && h.Format < version.Sixth {
+		h.Excluded = cmp.Or(h.Excluded, store.NoEarlyList)
+	}
 	if h.Format < version.Oldest { // Before the fifth release, migration 2 overlooked the returns of format 2.
 		h.Format, h.Changes.AllNumbered = version.Oldest, false
 	}

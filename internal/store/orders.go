@@ -35,6 +35,9 @@ func decodeOrder(name string, value []byte) (orders.Order, error) {
 	return orders.Order{Status: orders.Status(value[8:]), Name: name, Place: orders.Place(binary.BigEndian.Uint64(value))}, nil
 }
 
+// NoEarlyList is [Header.Excluded] in a shard from before version.Sixth that took no list. Any digest there shows that liftings may have left no row.
+const NoEarlyList = 1
+
 // TakenList is the order which says that the mirror has taken a list.
 func TakenList(digest uint64) orders.Order {
 	return orders.Order{Status: orders.Taken, Name: strconv.FormatUint(digest, 16), Place: orders.Earliest}
@@ -97,25 +100,25 @@ func (v View) Returned(list []orders.Order) (returned []orders.Order, _ error) {
 	return returned, nil
 }
 
-// mayBeLifted knows of a purge and a second load. But a list kept accounts from ever being loaded, so in a shard that took one in those days, any may be.
-func (v View) mayBeLifted(o orders.Order, tookList bool) (bool, error) {
+// mayBeLifted knows of a purge and a second load. But an unhide, or a lifting before the first load, left nothing. So in a shard from those days any may be.
+func (v View) mayBeLifted(o orders.Order, early bool) (bool, error) {
 	last, err := v.Order(o.Key())
 	if err != nil || last.Status != "" && last.Status != orders.Added {
 		return false, err
 	} else if o.Key().Topic == orders.HostHiding {
-		return tookList, nil
+		return early, nil
 	}
 	state, err := v.State(o.Name)
 	if err != nil || state.Rev == 0 || state.Removed() {
 		return false, err
 	} else if o.Status == orders.Blocked {
-		return tookList, nil
+		return early, nil
 	}
 	var loads []Load
 	if last, err = v.Order(orders.Key{Topic: orders.Tracking, Name: o.Name}); err == nil && state.InLog.Load != 0 {
 		loads, err = v.Loads(ChangeLog{}, state.InLog.Load-1, state.InLog.Load, 1)
 	}
-	return !last.Status.Lifts() && (tookList || actor.IsRemoval(state.InLog.Reason) || len(loads) > 0 && loads[0].Returned), err
+	return !last.Status.Lifts() && (early || actor.IsRemoval(state.InLog.Reason) || len(loads) > 0 && loads[0].Returned), err
 }
 
 // OrderRows returns up to n of the orders that have rows, after a key.

@@ -14,7 +14,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
-	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/testenv"
 )
@@ -26,7 +25,7 @@ func TestAnErasureWaitsForTheBacklogsOfFormat1(t *testing.T) {
 	behind := slices.DeleteFunc(slices.Sorted(maps.Keys(shown(fixture.Repos))), func(did string) bool {
 		return fixture.Consumers["following"].Held[did].Rev == fixture.Repos[did].Rev
 	})[:1]
-	node, err := engine.Start(machine.With(t.Context(), machine.Machine{FS: machine.Of(t.Context()).FS, Net: offline{machine.TCP}}), engine.Config{
+	node, err := engine.Start(offlineMachine(t.Context()), engine.Config{
 		Dir: copyNode(t, from), Relays: []string{nobody}, PLC: nobody, Logger: slog.New(slog.DiscardHandler), LogLimits: shard.LogLimits{Grace: time.Millisecond},
 	})
 	require.NoError(t, err)

@@ -3,6 +3,7 @@ package upgrades_test
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -172,11 +173,27 @@ func (offline) Dial(context.Context, *net.Dialer, string) (net.Conn, error) {
 	return nil, syscall.ENETUNREACH
 }
 
+// original lets a copied fixture pass for the directory that its release wrote, by hiding when its folders were made.
+type original struct{ vfs.FS }
+
+func (o original) OpenDir(name string) (vfs.File, error) {
+	dir, err := o.FS.OpenDir(name)
+	return undated{dir}, err
+}
+
+type undated struct{ vfs.File }
+
+func (undated) Fd() uintptr { return vfs.InvalidFd }
+
+func offlineMachine(ctx context.Context) context.Context {
+	return machine.With(ctx, machine.Machine{FS: cmp.Or[vfs.FS](machine.Of(ctx).FS, original{vfs.Default}), Net: offline{machine.TCP}})
+}
+
 // startOffline returns a node that is ready, and is closed with the test.
 func startOffline(ctx context.Context, t *testing.T, cfg atmirror.Config) *atmirror.Engine {
 	const nobody = "http://127.0.0.1:1"
 	cfg.Listen, cfg.Relays, cfg.PLC, cfg.Logger = "127.0.0.1:0", []string{nobody}, nobody, slog.New(slog.DiscardHandler)
-	engine, err := atmirror.Start(machine.With(ctx, machine.Machine{FS: machine.Of(ctx).FS, Net: offline{machine.TCP}}), cfg)
+	engine, err := atmirror.Start(offlineMachine(ctx), cfg)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, engine.Close()) })
 	mirrortest.Eventually(t, func(c *assert.CollectT) { require.NoError(c, engine.Ready()) })

@@ -15,11 +15,9 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/engine"
-	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/settings"
-	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
 )
 
@@ -37,7 +35,7 @@ var datedList = query.Exclusions{Orders: orders.List{Untracked: []string{listed}
 
 func startChosen(t *testing.T, dir string, list query.Exclusions) (*engine.Node, error) {
 	const nobody = "http://127.0.0.1:1"
-	node, err := engine.Start(machine.With(t.Context(), machine.Machine{FS: machine.Of(t.Context()).FS, Net: offline{machine.TCP}}), engine.Config{
+	node, err := engine.Start(offlineMachine(t.Context()), engine.Config{
 		Dir: dir, Relays: []string{nobody}, PLC: nobody, Logger: slog.New(slog.DiscardHandler), Chosen: true, Exclusions: list,
 	})
 	if err == nil {
@@ -96,10 +94,14 @@ func TestAnImportHidesNobodyWhoWasUnhiddenBeforeVersion6InAMirrorWithoutAList(t 
 	t.Parallel()
 	node := mustStartChosen(t, copyNode(t, liftings+"/unlisted"), query.Exclusions{})
 	require.ErrorIs(t, node.Exclude(t.Context(), query.Exclusions{Untracked: []string{retracked}}), settings.ErrMayBeLifted)
-	require.NoError(t, node.Exclude(t.Context(), query.Exclusions{Untracked: []string{trackedLate}}))
-	t.Log(node.Exclude(t.Context(), query.Exclusions{Blocked: []string{unhidden}})) // A refusal would do.
-	hidden := excluded(t, node).Blocked
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, hidden) })
+	require.ErrorIs(t, node.Exclude(t.Context(), query.Exclusions{Blocked: []string{unhidden}}), settings.ErrMayBeLifted)
+	require.Zero(t, excluded(t, node))
+
+	var file bytes.Buffer
+	require.NoError(t, node.Backups().Write(t.Context(), &file, nil))
+	node = mustStartChosen(t, restored(t, file.Bytes(), query.Exclusions{}), query.Exclusions{})
+	require.ErrorIs(t, node.Exclude(t.Context(), query.Exclusions{Blocked: []string{unhidden}}), settings.ErrMayBeLifted)
+	require.NoError(t, node.Exclude(t.Context(), query.Exclusions{Orders: orders.List{Untracked: []string{trackedLate}}.Lines(orders.Place(time.Now().UnixMicro()))}))
 }
 
 func TestADatedListThatWasLiftedBeforeVersion6StillStartsAndUndoesNothing(t *testing.T) {

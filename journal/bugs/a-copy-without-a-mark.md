@@ -6,7 +6,9 @@
 
 **Not chosen.** Stopping the consumers of every such directory needs no evidence, but stops everyone who upgrades, and makes the mirror refuse new names for good.
 
-**Left.** A copy that keeps no times, such as `cp -r` makes. One sign remains untried: its directory is born after the last position in its logs.
-A clock that was set back gives the same sign, and so does every test that unpacks a release's data.
+**A copy that keeps no times,** as `cp -r` makes, has another sign: its directory was born after the clock reading that its first shard's last leader stored. The original's was there before any leader.
+A clock that was set back for a node's whole life gives the same sign, and costs one `resume`. So does every test that unpacks a release's data, rightly: those now hide their folders' births.
+
+**Left.** A file system that keeps no births, a volume's snapshot, and a copy without times that is written over the original's own folders.
 
 **Test.** `TestACopyOfAnEarlierReleasesDirectoryStopsConsumersWithoutACursor`.

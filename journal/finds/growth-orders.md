@@ -17,7 +17,7 @@ Old data came from the fourth and fifth releases' own programs. `internal/upgrad
 
 All are fixed. While a node of the fifth release still runs, an import has no such guard, since that node cannot answer the call.
 
-## Open: an early `unhide` in a mirror that took no list
+## An early `unhide` in a mirror that took no list
 
 An import of an undated line hides that account again, which deletes nothing. The state has no trace of a hiding that has ended, and the change log soon loses its own. The same goes for an account that was let back in before its first load or its purge, which such a line purges.
 So the mirror would have to ask about every such line.
@@ -25,7 +25,7 @@ So the mirror would have to ask about every such line.
 | Ask in | Why not |
 |---|---|
 | Every mirror | Each import of takedowns would be refused, also where nothing was ever lifted. |
-| Mirrors that this program has raised from below 6 | A rolling upgrade goes through the fifth release, whose raise left no mark. |
+| Mirrors that this program has raised from below 6 (added later) | It is not enough: a rolling upgrade goes through the fifth release, whose raise left no mark. |
 | Mirrors whose layout shows a raise | A restore begins a new layout, and the raise to 7 looks the same. |
 | Those with a digest from before version 6 (kept) | It is exact about the mirror's age, but only there. |
 
