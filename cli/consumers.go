@@ -74,5 +74,6 @@ type resumeConsumerCmd struct {
 }
 
 func (c *resumeConsumerCmd) Run(ctx context.Context, out io.Writer) error {
-	return c.order(ctx, out, http.MethodPost, "/v1/consumers/"+url.PathEscape(c.Name)+"/resume", "Connect without a cursor to go on from the consumer's last ack.")
+	return c.order(ctx, out, http.MethodPost, "/v1/consumers/"+url.PathEscape(c.Name)+"/resume",
+		"Connect without a cursor to go on from the consumer's last ack. If writes were lost, it may keep what came and went in that time: only `drop` is exact.")
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -16,6 +17,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 func (m *mirror) say(did, status string) {
@@ -136,6 +138,23 @@ func TestAResumedConsumerGetsBackAnAccountWhoseDeletionNoRelayRepeats(t *testing
 		k.readToEnd()
 		k.requireExact(did)
 	}
+}
+
+func TestAResumedConsumerKeepsNoRecordThatCameAndWentInTheLostTime(t *testing.T) {
+	m, did := mirrorOfOne(t)
+	m.commit(did)
+	k := newKeeper(t, m.Shard)
+	k.readToEnd()
+	k.ack()
+	backup, with := m.backup(), m.Records(did)
+	with["a.b.c/brief"] = changelogtest.Text("brief")
+	m.Change(app.Commit, did, with)
+	k.readToEnd()
+	require.True(t, k.held[did]["a.b.c/brief"])
+	m.restore(backup)
+	k.resume(m.Shard)
+	k.readToEnd()
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, k.held[did]["a.b.c/brief"]) })
 }
 
 // resume has the keeper go on, with all that it holds, from the ack that a restored shard has.

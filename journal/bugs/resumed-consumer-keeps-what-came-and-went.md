@@ -14,4 +14,10 @@ Once the relay's window has passed, the backup, the host's export and the direct
 
 The mirror never goes on by itself: it refuses such a consumer until an operator chooses. `drop` is exact, and so is a feed consumer that asks for `replace` and keeps its cursor.
 
-**Test.** `TestAResumedTapKeepsNoRecordThatCameAndWentInTheLostTime` is expected to fail.
+**Tap** is no longer resumed after a restore (`TestTapCannotBeResumedAfterARestore`).
+
+**The attempt for other consumers.** The same refusal for every name is one line in `CheckResume`. It was built, and ends the wrong answer. It also failed five of the tests of restores in `internal/upgrades`.
+Three are the released backups, as a file, a chain and a bucket: their consumer without a cursor can then never get its backlog, though nothing at all was lost. That is every planned move by a backup.
+A restore cannot tell that case from a loss, and only the operator can, which is what `resume` says. So it was taken out again. The command now states the risk in its reply.
+
+**Test.** `TestAResumedConsumerKeepsNoRecordThatCameAndWentInTheLostTime` is expected to fail.
