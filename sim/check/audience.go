@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -26,7 +27,12 @@ const (
 
 // Demand is one kind of read at a steady rate, whether or not the mirror keeps up.
 type Demand struct {
-	Kind        string  `toml:"kind"`        // "counts", "records" or "searches"
+	Kind string `toml:"kind"` // "counts", "likers", "records" or "searches"
+	// Cold asks about the posts and words of all time, and not those that are popular now. Few of them come up twice.
+	Cold bool `toml:"cold"`
+	// Within, if set, is a p99. The runner then seeks the highest rate that keeps to it, beginning at Rate.
+	Within sim.Duration `toml:"within"`
+
 	Rate        float64 `toml:"rate"`        // requests a second, over all nodes
 	Posts       int     `toml:"posts"`       // in one request for counts; default 1
 	Connections int     `toml:"connections"` // to each node
@@ -35,8 +41,8 @@ type Demand struct {
 
 // Validate accepts no nil demand.
 func (d *Demand) Validate() error {
-	if d == nil || questioners[d.Kind] == nil || d.Rate <= 0 || min(d.Posts, d.Connections) < 0 {
-		return errors.New(`read needs a demand for counts, records or searches, such as demand = { kind = "counts", posts = 25, rate = 1000 }`)
+	if d == nil || questioners[d.Kind] == nil || d.Rate <= 0 || min(d.Posts, d.Connections) < 0 || d.Within < 0 {
+		return errors.New(`read needs a demand for counts, likers, records or searches, such as demand = { kind = "counts", posts = 25, rate = 1000 }`)
 	}
 	return nil
 }
@@ -64,6 +70,7 @@ type user struct {
 	conn   net.Conn
 	reader *bufio.Reader
 	out    []byte
+	record []byte // memory for making one
 	in     bytes.Buffer
 
 	sightings []sighting
@@ -83,7 +90,7 @@ func (a *Audience) Prepare() { a.topics.choose(a.Net, a.Seed) }
 func (a *Audience) newUser(url string) *user {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	u := &user{Audience: a, node: strings.TrimPrefix(url, "http://"), luck: repo.NewRand(a.Seed, uint64(len(a.users)))}
+	u := &user{Audience: a, node: strings.TrimPrefix(url, "http://"), luck: repo.NewRand(a.Seed, uint64(len(a.users))), record: make([]byte, 0, 1<<10)}
 	a.users = append(a.users, u)
 	return u
 }
@@ -95,7 +102,7 @@ func (a *Audience) AskMeanwhile(ctx context.Context, d Demand, length time.Durat
 
 // Ask plays a demand, and adds its figures under a name. It returns how many requests were answered, in time or not.
 func (a *Audience) Ask(ctx context.Context, d Demand, length time.Duration, name string, fig Figures, culprits map[string]string) int {
-	urls, total := a.Client.URLs(), int(d.Rate*length.Seconds())
+	urls, total := a.Client.URLs(), int(math.Ceil(d.Rate*length.Seconds()))
 	if d.Posts = max(d.Posts, 1); d.Connections == 0 {
 		d.Connections = usualConnections
 	}

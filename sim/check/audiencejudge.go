@@ -43,7 +43,7 @@ type postID struct {
 	key    repo.Key
 }
 
-// page is the first page of a search for one word.
+// page is the first page of a search for one word, or of a post's likes, for which the word is its URI.
 type page struct {
 	word   string
 	during moment
@@ -121,15 +121,20 @@ func (t *truth) note(f fact, c shift) (asked bool) {
 
 func (t *truth) notePost(id postID, text []byte, c shift) {
 	for _, word := range slices.Compact(slices.Sorted(slices.Values(words(text)))) {
-		if p := t.byWord[word]; p != nil && id.key >= p.oldest {
-			p.mu.Lock()
-			if p.posts[id] == nil {
-				p.posts[id] = new(course)
-			}
-			t.apply(p.posts[id], c)
-			p.mu.Unlock()
-		}
+		t.noteListed(t.byWord[word], id, c)
 	}
+}
+
+func (t *truth) noteListed(p *postings, id postID, c shift) {
+	if p == nil || id.key < p.oldest {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.posts[id] == nil {
+		p.posts[id] = new(course)
+	}
+	t.apply(p.posts[id], c)
 }
 
 // learn takes in one account. Nothing is owed of one that has been hidden at any time.
@@ -153,6 +158,9 @@ func (t *truth) learn(account sim.Repo, h held) {
 					t.note(f, c)
 				}
 				reactions[f] += c.delta
+			}
+			if collection == repo.Like {
+				t.noteListed(t.byWord[string(record.Subject)], postID{account.Index, e.Key}, c)
 			}
 		} else if collection == repo.Post && len(t.byWord) > 0 {
 			t.notePost(postID{account.Index, e.Key}, record.Text, c)
@@ -208,7 +216,7 @@ func (u *user) judge(t *truth) error {
 	}
 	for _, p := range u.pages {
 		if err := p.judge(t.byWord[p.word].posts); err != nil {
-			return fmt.Errorf("the search for %q from %s at %s: %w", p.word, u.node, p.during, err)
+			return fmt.Errorf("the list for %q from %s at %s: %w", p.word, u.node, p.during, err)
 		}
 	}
 	return nil
@@ -245,10 +253,14 @@ func (a *Audience) nameOf(f fact) string {
 			}
 		}
 	}
-	for _, account := range a.topics.repos {
+	for i := range a.Net.NumRepos() {
+		account := a.Net.Repo(i)
 		for e := range account.Edits {
-			record, cid := recordFact(account.Index, e.Key), wire.Sum(e.Record(nil).Bytes)
-			if record == f {
+			made := e.Record(nil)
+			record, cid := recordFact(account.Index, e.Key), wire.Sum(made.Bytes)
+			if uri := string(made.Subject); factOf(likes, uri) == f || factOf(reposts, uri) == f {
+				return "a count for " + uri
+			} else if record == f {
 				return fmt.Sprintf("the presence of %s in %s", e.Key, describe(account))
 			} else if record.with(cid.Append(nil)) == f {
 				return fmt.Sprintf("the presence of %s as %s in %s", e.Key, cidText(cid), describe(account))

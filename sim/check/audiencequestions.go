@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/url"
@@ -26,11 +27,14 @@ type topics struct {
 	posts []string // the most popular first
 	words []string // as often as posts have them
 	repos []sim.Repo
+	// ends has, for each repo, how many records it and those before it began with.
+	ends   []int
+	common map[string]bool // has the words
 }
 
 // choose takes by turns a post that was liked before the start, and one that is being liked now.
 func (t *topics) choose(network *sim.Network, seed uint64) {
-	t.repos = network.Active()
+	t.repos, t.common = network.Active(), map[string]bool{}
 	luck, buf, now := repo.NewRand(seed, mostPosts), make([]byte, 0, 4<<10), time.Now()
 	someone := func() sim.Repo { return t.repos[luck.Zipf(len(t.repos), repoFlatness)] }
 	known := map[string]bool{}
@@ -45,20 +49,60 @@ func (t *topics) choose(network *sim.Network, seed uint64) {
 	}
 	for range mostWords {
 		if has := words(someone().Imagine(repo.Post, now, &luck, buf).Text); len(has) > 0 {
-			t.words = append(t.words, has[luck.Intn(len(has))])
+			word := has[luck.Intn(len(has))]
+			t.words, t.common[word] = append(t.words, word), true
 		}
 	}
+	total := 0
+	for i := range network.NumRepos() {
+		_, size := network.Repo(i).Base()
+		total += size
+		t.ends = append(t.ends, total)
+	}
+}
+
+// oldRecord returns any of a collection's records at the start, or one of another collection if those are very rare.
+func (u *user) oldRecord(c repo.Collection) (record repo.Record) {
+	for range 100 {
+		i, _ := slices.BinarySearch(u.topics.ends, 1+u.luck.Intn(u.topics.ends[len(u.topics.ends)-1]))
+		var key repo.Key
+		if key, record = u.Net.Repo(i).SomeRecord(&u.luck, u.record); key.Collection() == c {
+			break
+		}
+	}
+	return record
+}
+
+func (u *user) somePost(d Demand) string {
+	if d.Cold {
+		if uri := u.oldRecord(repo.Like).Subject; bytes.HasPrefix(uri, []byte("at://")) {
+			return string(uri)
+		}
+	}
+	return u.topics.posts[u.luck.Zipf(len(u.topics.posts), postFlatness)]
+}
+
+// someWord is, if cold, the longest uncommon word of an old post. Longer words are rarer.
+func (u *user) someWord(d Demand) (word string) {
+	for tries := 0; d.Cold && word == "" && tries < 10; tries++ {
+		for _, w := range words(u.oldRecord(repo.Post).Text) {
+			if len(w) > len(word) && !u.topics.common[w] {
+				word = w
+			}
+		}
+	}
+	return cmp.Or(word, u.topics.words[u.luck.Intn(len(u.topics.words))])
 }
 
 // questioners ask one question of each kind, and note what the answer claims.
 var questioners = map[string]func(*user, context.Context, Demand) error{
-	"counts": (*user).askCounts, "records": (*user).askRecord, "searches": (*user).askSearch,
+	"counts": (*user).askCounts, "likers": (*user).askLikers, "records": (*user).askRecord, "searches": (*user).askSearch,
 }
 
 func (u *user) askCounts(ctx context.Context, d Demand) error {
 	uris := make([]string, d.Posts)
 	for i := range uris {
-		uris[i] = u.topics.posts[u.luck.Zipf(len(u.topics.posts), postFlatness)]
+		uris[i] = u.somePost(d)
 	}
 	u.out = append(u.out[:0], countsPath+"?"...)
 	for _, uri := range uris {
@@ -103,32 +147,49 @@ func (u *user) askRecord(ctx context.Context, _ Demand) error {
 	return nil
 }
 
-func (u *user) askSearch(ctx context.Context, _ Demand) error {
-	found := page{word: u.topics.words[u.luck.Intn(len(u.topics.words))]}
-	u.out = append(append(u.out[:0], "/larkfeed/search?q="...), url.QueryEscape(found.word)...)
+func (u *user) askSearch(ctx context.Context, d Demand) error {
+	word := u.someWord(d)
+	u.out = append(append(u.out[:0], "/larkfeed/search?q="...), url.QueryEscape(word)...)
+	_, err := u.askPage(ctx, word, repo.Post)
+	return err
+}
+
+func (u *user) askLikers(ctx context.Context, d Demand) error {
+	uri := u.somePost(d)
+	u.out = append(append(u.out[:0], "/larkfeed/reactions?kind=like&post="...), uri...)
+	likers, err := u.askPage(ctx, uri, repo.Like)
+	if err == nil {
+		u.sightings = append(u.sightings, sighting{factOf(likes, uri), u.pages[len(u.pages)-1].during, likers})
+	}
+	return err
+}
+
+// askPage notes a list of a collection's records, and returns the total of likes that came with it.
+func (u *user) askPage(ctx context.Context, topic string, of repo.Collection) (likers int64, _ error) {
 	body, during, err := u.get(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var reply struct {
-		Cursor string
-		Posts  []struct{ URI string }
+		Cursor           string
+		Posts, Reactions []struct{ URI string }
+		Totals           struct{ Like int64 }
 	}
 	if err := json.Unmarshal(body, &reply); err != nil {
-		return wrongAnswer{err}
+		return 0, wrongAnswer{err}
 	}
-	found.during, found.last = during, reply.Cursor == ""
-	for _, p := range reply.Posts {
-		did, rkey, _ := strings.Cut(strings.TrimPrefix(p.URI, "at://"), "/"+posts+"/")
+	found := page{word: topic, during: during, last: reply.Cursor == ""}
+	for _, p := range append(reply.Posts, reply.Reactions...) {
+		did, rkey, _ := strings.Cut(strings.TrimPrefix(p.URI, "at://"), "/"+of.String()+"/")
 		author, known := u.Net.Lookup(did)
 		tid, valid := sim.ParseRev(rkey)
 		if !known || !valid {
-			return wrongf("a search for %q gave %s, which never existed", found.word, p.URI)
+			return 0, wrongf("the list for %q has %s, which never existed", topic, p.URI)
 		}
-		found.posts = append(found.posts, postID{author.Index, repo.NewKey(repo.Post, tid)})
+		found.posts = append(found.posts, postID{author.Index, repo.NewKey(of, tid)})
 	}
 	u.pages = append(u.pages, found)
-	return nil
+	return reply.Totals.Like, nil
 }
 
 // textOf returns the first string of this name in some JSON, up to any quotation mark.

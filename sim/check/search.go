@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"unicode"
 
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -34,10 +34,16 @@ type search struct {
 
 func (s *search) String() string { return strings.Join(s.words, " ") }
 
-var wordPattern = regexp.MustCompile(`[\pL\p{Nd}][\pL\pM\p{Nd}]*`)
-
-func words(text []byte) []string {
-	return wordPattern.FindAllString(strings.ToLower(string(text)), -1)
+// words returns the runs of letters and digits, with the marks that follow them.
+func words(text []byte) (all []string) {
+	for run := range strings.FieldsFuncSeq(strings.ToLower(string(text)), func(r rune) bool {
+		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !unicode.IsMark(r)
+	}) {
+		if word := strings.TrimLeftFunc(run, unicode.IsMark); word != "" {
+			all = append(all, word)
+		}
+	}
+	return all
 }
 
 // searches takes words from posts that were there at the start, favouring those deleted or hidden since.

@@ -19,7 +19,7 @@ const repairPoll = 10 * time.Millisecond
 
 // measure carries out a step, and gives the figures of its time under the step's Measure.
 func (r *run) measure(ctx context.Context, s Step) error {
-	began, cpu, stats, crossed := time.Now(), r.processes.Usage().CPU, r.net.Stats(), r.processes.BytesAcrossZones()
+	began, before, stats, crossed := time.Now(), r.processes.Usage(), r.net.Stats(), r.processes.BytesAcrossZones()
 	err := r.do(ctx, s)
 	span, seconds := check.Span{From: began, To: time.Now()}, time.Since(began).Seconds()
 	if _, harms := nodeFaults[s.Do]; harms {
@@ -31,8 +31,9 @@ func (r *run) measure(ctx context.Context, s Step) error {
 	if crossed > 0 {
 		r.figures.Ratio(s.Measure+"_zone_bytes_per_commit", float64(r.processes.BytesAcrossZones()-crossed), float64(r.net.Stats().Commits-stats.Commits))
 	}
-	if cpu > 0 {
-		r.figures.Ratio(s.Measure+"_cores", (r.processes.Usage().CPU - cpu).Seconds(), seconds)
+	if after := r.processes.Usage(); before.CPU > 0 {
+		r.figures.Ratio(s.Measure+"_cores", (after.CPU - before.CPU).Seconds(), seconds)
+		r.figures.Ratio(s.Measure+"_blocks_per_s", float64(max(0, after.Read-before.Read))/blockBytes, seconds)
 	}
 	r.eventf("%s took %.1f s, with %.2f cores and %d requests to hosts", s.Measure, seconds, r.figures[s.Measure+"_cores"], requests)
 	return err

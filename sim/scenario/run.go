@@ -65,6 +65,7 @@ type run struct {
 	traffic     check.Span
 	played      chan struct{}
 	stopPlaying context.CancelFunc
+	liftLimit   func() error // nil without a limit on memory
 	upsets      check.Upsets
 	fired       map[string]int64
 

@@ -44,7 +44,7 @@ type Step struct {
 	Choices  []Step       `toml:"choices"`  // for chaos
 	Gap      sim.Duration `toml:"gap"`      // for chaos and time-repairs: the mean time between faults
 
-	Times  float64       `toml:"times"`  // for overload and catch-up: the rate to offer, as a multiple of the best that the nodes have applied
+	Times  float64       `toml:"times"`  // for overload and catch-up: the rate to offer, as a multiple of the best that the nodes have applied. For limit-memory: data over memory
 	Demand *check.Demand `toml:"demand"` // for read
 }
 
@@ -59,6 +59,8 @@ var actions = map[string]action{
 	"await-balanced": (*run).awaitBalanced,
 	"await-fault":    (*run).awaitFault,
 	"await-loaded":   (*run).awaitLoaded,
+	"await-rest":     (*run).awaitRest,
+	"limit-memory":   (*run).limitMemory,
 	"wait":           (*run).wait,
 	"overload":       (*run).overload,
 	"catch-up":       (*run).catchUp,
@@ -102,13 +104,15 @@ func (s Step) validate(c Cluster) error {
 		return errors.New(`time-repairs needs a fault and a name, such as fault = { kind = "gap" }, measure = "gap"`)
 	case (s.Do == "overload" || s.Do == "catch-up") && (!(s.Times > 0) || s.Measure == ""):
 		return fmt.Errorf(`%s needs a multiple of the best rate and a name, such as times = 1.5, measure = "over"`, s.Do)
+	case s.Do == "limit-memory" && !(s.Times > 0):
+		return errors.New("limit-memory needs the ratio of data to memory, such as times = 4")
 	case s.Do == "follow" && !slices.Contains([]check.Detail{check.Heads, check.Ops, check.Full}, s.Detail):
 		return fmt.Errorf("detail is %q, want heads, ops or full", s.Detail)
 	case (s.Do == "partition" || s.Do == "cut-link") && !c.Proxies:
 		return errors.New("a partition needs proxies = true under [cluster]")
 	case s.Do == "crash" && len(s.Env) == 0:
 		return errors.New("crash needs the env that makes the node end")
-	case s.For == 0 && slices.Contains([]string{"pause", "partition", "lookups", "read", "chaos", "wait"}, s.Do):
+	case s.For == 0 && slices.Contains([]string{"pause", "partition", "lookups", "read", "chaos", "wait", "await-rest"}, s.Do):
 		return fmt.Errorf(`%s needs a length, such as for = "5s"`, s.Do)
 	case s.Do == "skew" && s.By.D().Abs() < minSkew:
 		return fmt.Errorf(`skew needs an amount of %s or more either way, such as by = "-2m"`, minSkew)
@@ -146,6 +150,9 @@ func (r *run) steps(ctx context.Context) error {
 		if err := do(ctx, s); err != nil {
 			return fmt.Errorf("step %s: %w", s.Do, err)
 		}
+	}
+	if r.liftLimit != nil {
+		return r.liftLimit()
 	}
 	return nil
 }

@@ -187,12 +187,12 @@ func (c *Cluster) BytesAcrossZones() int64 {
 	return c.links.carried(func(a, b int) bool { return Zone(a, c.cfg.Zones) != Zone(b, c.cfg.Zones) })
 }
 
-// Usage sums the nodes' CPU time and takes the largest of their memory figures.
+// Usage sums the nodes' CPU time and reads, and takes the largest of their memory figures.
 func (c *Cluster) Usage() Usage {
 	var sum Usage
 	for _, n := range c.Nodes() {
 		u := n.Usage()
-		sum.CPU += u.CPU
+		sum.CPU, sum.Read = sum.CPU+u.CPU, sum.Read+u.Read
 		sum.RSS = max(sum.RSS, u.RSS)
 		sum.PeakRSS = max(sum.PeakRSS, u.PeakRSS)
 	}

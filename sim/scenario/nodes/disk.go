@@ -1,11 +1,15 @@
 package nodes
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 func (n *Node) savedDir() string { return n.Dir + ".saved" }
@@ -47,6 +51,25 @@ func (n *Node) WipeDisk() error {
 // DropCache evicts the node's files, and no others, from the page cache.
 func (n *Node) DropCache() error {
 	return n.walk(func(path string, _ fs.FileInfo) error { return evict(path) })
+}
+
+// BoundCache keeps the node's memory and the cached pages of its files within a limit, until ctx ends. It returns the
+// most that they can have been. A page is cached only by being read or written, so all are dropped once enough have been.
+// That needs no privileges, unlike a cgroup, but it leaves the cache half empty on average, and the node is not told of the limit.
+func (n *Node) BoundCache(ctx context.Context, limit int64) (most int64, err error) {
+	const every = 25 * time.Millisecond
+	for err == nil && ctx.Err() == nil {
+		before := n.Usage()
+		err = n.DropCache()
+		for syncx.Sleep(ctx, every) {
+			u := n.Usage()
+			held := u.RSS + u.Read + u.Written - before.Read - before.Written
+			if most = max(most, held); held > max(limit*7/8, u.RSS+limit/32) { // More comes in while they are dropped.
+				break
+			}
+		}
+	}
+	return most, err
 }
 
 // DiskBytes is the size of the node's files, logs of Raft included.

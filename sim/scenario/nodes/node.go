@@ -47,7 +47,8 @@ type process struct {
 // Usage is what nodes have cost. It is zero where there is no /proc.
 type Usage struct {
 	CPU          time.Duration // over all lives
-	Written      int64         // bytes sent to the disk in this life
+	Read         int64         // bytes fetched from the disk in this life
+	Written      int64         // bytes sent to it
 	RSS, PeakRSS int64         // bytes now, and at most in any life
 }
 
@@ -240,7 +241,7 @@ func (n *Node) Usage() Usage {
 	}
 	now := procUsage(n.proc.cmd.Process.Pid)
 	n.past.PeakRSS = max(n.past.PeakRSS, now.PeakRSS, now.RSS)
-	return Usage{CPU: n.past.CPU + now.CPU, Written: now.Written, RSS: now.RSS, PeakRSS: n.past.PeakRSS}
+	return Usage{CPU: n.past.CPU + now.CPU, Read: now.Read, Written: now.Written, RSS: now.RSS, PeakRSS: n.past.PeakRSS}
 }
 
 // OwnUsage is Usage for this process.

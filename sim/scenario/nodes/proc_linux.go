@@ -77,7 +77,7 @@ func procUsage(pid int) Usage {
 		u.RSS, u.PeakRSS = int64(status.VmRSS), int64(status.VmHWM)
 	}
 	if io, err := p.IO(); err == nil {
-		u.Written = int64(io.WriteBytes)
+		u.Read, u.Written = int64(io.ReadBytes), int64(io.WriteBytes)
 	}
 	return u
 }
