@@ -49,7 +49,7 @@ func (r *run) ask(ctx context.Context, d check.Demand, length time.Duration, nam
 // seekRate tries several rates, and keeps the figures of the highest that stayed within the demand's time.
 // If none did, the rate is zero and the other figures are those of the lowest.
 func (r *run) seekRate(ctx context.Context, d check.Demand, length time.Duration, trials int, name string) {
-	search, lowest := rateSearch{rate: d.Rate, step: 4}, math.Inf(1)
+	search, lowest := rateSearch{rate: d.Rate, least: d.Rate / 4, step: firstStep}, math.Inf(1)
 	for ; trials > 0 && ctx.Err() == nil; trials-- {
 		d.Rate = search.rate
 		fig, within := r.ask(ctx, d, length, name), d.Within.D().Seconds()
@@ -66,16 +66,17 @@ func (r *run) seekRate(ctx context.Context, d check.Demand, length time.Duration
 	}
 }
 
+const firstStep, leastStep = 4, 1.1
+
 // rateSearch goes up after a rate that was met and down after one that was not, by less at each turn.
 type rateSearch struct {
-	rate, step, best float64
-	direction        float64 // of the last move
-	retried          bool
+	rate, least, step, best float64
+	direction               float64 // of the last move
+	retried                 bool
 }
 
 // note takes the outcome of the present rate. One stall can spoil a short trial, so a near miss is tried again.
 func (s *rateSearch) note(met, swamped bool) {
-	const leastStep = 1.1
 	if s.retried = !met && !swamped && !s.retried; s.retried {
 		return
 	}
@@ -83,10 +84,10 @@ func (s *rateSearch) note(met, swamped bool) {
 	if met {
 		direction, s.best = 1, max(s.best, s.rate)
 	}
-	if direction == -s.direction || s.step < 4 {
+	if direction == -s.direction && s.rate > s.least || s.step < firstStep {
 		s.step = max(math.Sqrt(s.step), leastStep)
 	}
-	s.rate, s.direction = s.rate*math.Pow(s.step, direction), direction
+	s.rate, s.direction = max(s.rate*math.Pow(s.step, direction), s.least), direction
 }
 
 func (r *run) judgeAudience(ctx context.Context, final *check.Final) {
