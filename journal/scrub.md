@@ -70,3 +70,17 @@ only lookups read it, and they fail.
 
 Both are derived from the rows. So the pass now ends by checking them, and has a table with a damaged one compacted, which reads neither. Reporting it as other damage is reported lost: that rebuilds
 each shard in the table from its peers, and does nothing for a lone node. With each byte of a table flipped in turn, every other place failed the scan. The test keeps every seventh.
+
+## Comparing app rows within a week
+
+By the scale model a pass over 27 billion records, or 100 billion rows, took three to ten weeks. A run of 4,096 rows looked up each repo's owner anew, copied and encoded every key,
+and paid for a barrier, a call and a seek in each layer. Now 180 runs are read at once, with the shard's served repos in a bitmap, and only a key and a sum for each run go to the peer. A run that differs, mostly because a commit came between, is compared as before.
+
+| One shard of 16M records in 36 layers, on a busy core | Before | Now |
+|---|---|---|
+| A counter | 560 ns | 180 ns |
+| An index entry | 3,100 to 3,400 ns | 150 to 200 ns |
+
+A real shard's 625,000 owners should add 80 ns a row. Both replicas read each row, and the pass rests three times as long, so it takes about two days at 27 billion records and under six at 70 (arithmetic).
+
+Keeping the bitmap from one step to the next would save those 80 ns, but a stale one hides rows from the comparison. Longer runs under the old call were no cure either: its digest is of the encoded rows, and a node of the last release would be outvoted by any other.

@@ -14,17 +14,21 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Nothing is signed of an app's rows, so a replica compares its own with a peer's. They are never read at
 // one moment, and differ wherever a commit comes between. So a row is wrong only if it
 // stands still on all replicas through many readings, each after a barrier, and most have another value.
+// Nearly all runs of rows are alike, so hundreds are first compared by a digest of each.
 
 const (
 	steadyReadings = 8
 	// doubtsInARun are looked into. Any more are likely to be a busy part of an index, and wait for the next pass.
 	doubtsInARun    = 16
 	comparePatience = time.Minute
+	// runsAtOnce take about scrubStep.
+	runsAtOnce = 180
 )
 
 var errRowDiffers = fmt.Errorf("%w: an app's row differs from that of most replicas", store.ErrCorrupt)
@@ -43,6 +47,25 @@ type rowsRun struct {
 	Rows   []layers.Fingerprint
 	Next   []byte
 	Digest uint64
+}
+
+// digestsRequest asks in which runs a peer's rows differ.
+type digestsRequest struct {
+	Shard   int
+	From    []byte
+	Date    actor.Time
+	Digests []layers.Digest
+}
+
+func (sv *Service) checkDigests(ctx context.Context, req digestsRequest) (differing []int, err error) {
+	if err := sv.catchUp(ctx, req.Shard); err != nil {
+		return nil, err
+	}
+	err = sv.Committed(req.Shard, func(v store.View) (err error) {
+		differing, err = layers.Differing(v, req.From, req.Digests, req.Date.Std())
+		return err
+	})
+	return differing, err
 }
 
 func (sv *Service) readRows(ctx context.Context, req rowsRequest) (run rowsRun, err error) {
@@ -78,10 +101,12 @@ func (pass *scrubPass) compareRows(s int) (worked bool, err error) {
 	} else if p.From == nil {
 		p.Began = now
 	}
-	ctx, cancel := context.WithTimeout(sv.ctx, comparePatience)
-	defer cancel()
 	pass.rested = time.Now()
-	p.From, err = sv.compareRun(ctx, peers, rowsRequest{Shard: s, From: p.From, Date: actor.At(sv.cfg.Date())})
+	if req := (rowsRequest{Shard: s, From: p.From, Date: actor.At(sv.cfg.Date())}); sv.cfg.Cluster.ActiveVersion() >= version.Seventh {
+		p.From, err = pass.compareDigests(peers, req)
+	} else {
+		p.From, err = sv.compareRun(peers, req)
+	}
 	if errors.Is(err, errRowDiffers) {
 		sv.cfg.Reports.Add(s, "", err)
 	} else if err != nil {
@@ -91,15 +116,59 @@ func (pass *scrubPass) compareRows(s int) (worked bool, err error) {
 	return true, errors.Join(store.Shard(s).SaveComparison(sv.cfg.DB, p), pass.rest())
 }
 
+// partner is the peer that this node compares itself with. Each node is then asked by one other.
+func (sv *Service) partner(peers []rpc.NodeID) []rpc.NodeID {
+	following, _ := slices.BinarySearch(peers, sv.cfg.Cluster.Node())
+	return peers[following%len(peers):][:1]
+}
+
+// compareDigests is compareRun for many runs.
+func (pass *scrubPass) compareDigests(peers []rpc.NodeID, req rowsRequest) (next []byte, _ error) {
+	sv, ask := pass.sv, digestsRequest{Shard: req.Shard, From: req.From, Date: req.Date}
+	ctx, cancel := context.WithTimeout(sv.ctx, comparePatience)
+	defer cancel()
+	if err := sv.catchUp(ctx, req.Shard); err != nil {
+		return nil, err
+	}
+	err := sv.Committed(req.Shard, func(v store.View) (err error) {
+		ask.Digests, err = layers.Digests(v, req.From, runsAtOnce, req.Date.Std())
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	other := sv.digests.CallEach(ctx, sv.partner(peers), func(rpc.NodeID) digestsRequest { return ask })[0]
+	if other.Err != nil {
+		return nil, other.Err
+	}
+	for _, i := range other.Resp {
+		if req.From, req.To = ask.From, ask.Digests[i].To; i > 0 {
+			req.From = ask.Digests[i-1].To
+		}
+		for first := true; first || req.From != nil; first = false {
+			if err := pass.rest(); err != nil {
+				return nil, err
+			}
+			if req.From, err = sv.compareRun(peers, req); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return ask.Digests[len(ask.Digests)-1].To, nil
+}
+
 // compareRun returns where the next run begins, or nil.
-func (sv *Service) compareRun(ctx context.Context, peers []rpc.NodeID, req rowsRequest) (next []byte, _ error) {
+func (sv *Service) compareRun(peers []rpc.NodeID, req rowsRequest) (next []byte, _ error) {
+	ctx, cancel := context.WithTimeout(sv.ctx, comparePatience)
+	defer cancel()
 	own, err := sv.readRows(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	req.To, req.Digest = own.Next, own.Digest
-	following, _ := slices.BinarySearch(peers, sv.cfg.Cluster.Node()) // Each node is then asked by one other.
-	other := sv.rows.CallEach(ctx, peers[following%len(peers):][:1], func(rpc.NodeID) rowsRequest { return req })[0]
+	if req.Digest = own.Digest; own.Next != nil {
+		req.To = own.Next
+	}
+	other := sv.rows.CallEach(ctx, sv.partner(peers), func(rpc.NodeID) rowsRequest { return req })[0]
 	if other.Err != nil {
 		return nil, other.Err
 	} else if next = own.Next; other.Resp.Next != nil {

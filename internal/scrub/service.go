@@ -56,6 +56,7 @@ type Service struct {
 	wg        sync.WaitGroup
 	examined  *rpc.NodeMethod[suspect, finding]
 	readWhole *rpc.NodeMethod[int, bool]
+	digests   *rpc.NodeMethod[digestsRequest, []int]
 	rows      *rpc.NodeMethod[rowsRequest, rowsRun]
 
 	turn     chan none       // is held by ReadWhole
@@ -75,6 +76,7 @@ func New(ctx context.Context, cfg Config) *Service {
 	sv := &Service{cfg: cfg, ctx: ctx, turn: make(chan none, 1), badFile: syncx.NewSignal(), hurrying: map[int]bool{}, rebuilt: map[int]rebuild{}}
 	sv.examined = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.examine", sv.examine)
 	sv.readWhole = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.read", sv.readsWhole)
+	sv.digests = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.digests", sv.checkDigests)
 	sv.rows = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.rows", sv.readRows)
 	return sv
 }

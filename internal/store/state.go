@@ -128,6 +128,16 @@ func (w *Writes) move(had bool, from kv.Key, has bool, to kv.Key) {
 	}
 }
 
+// ServedRepos visits the ID of each repo that Owner calls served.
+func (v View) ServedRepos(fn func(repo uint32)) error {
+	return v.ScanValues(v.Shard.Key(kv.TagOwner), nil, func(id, value []byte) error {
+		if value[0] == 1 {
+			fn(binary.BigEndian.Uint32(id))
+		}
+		return nil
+	})
+}
+
 // Owner returns the DID of a repo that is loaded, and whether it is served. A purge retires the ID, which then has none.
 func (v View) Owner(repo uint32) (did string, served bool, err error) {
 	_, err = v.Get(v.Shard.Key(kv.TagOwner).U32(repo), func(value []byte) error {

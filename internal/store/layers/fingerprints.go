@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/larkfeed/atmirror/internal/store"
@@ -25,38 +26,133 @@ type Fingerprint struct {
 
 // Fingerprints describes a run of all apps' rows, up to a key unless that is nil. next is where it has stopped short, if it has.
 // Replicas agree in them however they have merged, since they leave out all that a merge may drop by a date. v must be a snapshot.
-func Fingerprints(v store.View, from, to []byte, date time.Time) (run []Fingerprint, next []byte, _ error) {
+func Fingerprints(v store.View, from, to []byte, date time.Time) (run []Fingerprint, next []byte, err error) {
+	served, read := map[uint32]bool{}, extent{}
+	isServed := func(repo uint32) (is bool, err error) {
+		is, known := served[repo]
+		if !known {
+			_, is, err = v.Owner(repo)
+			served[repo] = is
+		}
+		return is, err
+	}
+	err = eachLasting(v, kv.Span{Lo: from, Hi: to}, leastAhead, date, isServed, func(row *kv.Row, value []byte, lasts bool) bool {
+		if read.fills(1) {
+			next = bytes.Clone(row.Key)
+		} else if read.add(row); lasts {
+			run = append(run, Fingerprint{Key: bytes.Clone(row.Key), Value: xxhash.Sum64(value) | 1})
+		}
+		return next == nil
+	})
+	return run, next, err
+}
+
+// extent is how much has been read.
+type extent struct{ rows, bytes int }
+
+func (e *extent) add(row *kv.Row) { e.rows, e.bytes = e.rows+1, e.bytes+len(row.Key)+len(row.Value) }
+
+func (e *extent) fills(runs int) bool { return e.rows >= runs*runRows || e.bytes >= runs*runBytes }
+
+// Digest stands for the fingerprints from the end of the one before, up to To. That is nil at the end of all rows.
+type Digest struct {
+	_   struct{} `cbor:",toarray"`
+	To  []byte
+	Sum uint64
+}
+
+// Digests describes the next runs at far less cost for a row than Fingerprints: it opens the layers once, reads
+// all the shard's owners at once, and keeps no row. So there should be hundreds of them.
+func Digests(v store.View, from []byte, runs int, date time.Time) (all []Digest, err error) {
+	var sum uint64
+	var read extent
+	err = eachDigested(v, kv.Span{Lo: from}, date, func(row *kv.Row, hash uint64) bool {
+		if read.fills(1) {
+			all, sum, read = append(all, Digest{To: bytes.Clone(row.Key), Sum: sum}), 0, extent{}
+		}
+		read.add(row)
+		sum += hash
+		return len(all) < runs
+	})
+	if len(all) < runs {
+		all = append(all, Digest{Sum: sum})
+	}
+	return all, err
+}
+
+// Differing returns the places of another replica's digests that do not fit this one's rows.
+// If it has far more rows there, it gives up on the rest, and counts those in.
+func Differing(v store.View, from []byte, theirs []Digest, date time.Time) (places []int, err error) {
+	if len(theirs) == 0 {
+		return nil, nil
+	}
+	sums, at := make([]uint64, len(theirs)), 0
+	var read extent
+	err = eachDigested(v, kv.Span{Lo: from, Hi: theirs[len(theirs)-1].To}, date, func(row *kv.Row, hash uint64) bool {
+		for at < len(theirs)-1 && bytes.Compare(row.Key, theirs[at].To) >= 0 {
+			at++
+		}
+		read.add(row)
+		sums[at] += hash
+		return !read.fills(2 * len(theirs))
+	})
+	for i, sum := range sums {
+		if sum != theirs[i].Sum || i >= at && read.fills(2*len(theirs)) {
+			places = append(places, i)
+		}
+	}
+	return places, err
+}
+
+// eachDigested gives each row's hash, or 0 if it has no fingerprint.
+func eachDigested(v store.View, span kv.Span, date time.Time, fn func(row *kv.Row, hash uint64) bool) error {
+	var served *roaring.Bitmap // A stretch of counters needs none.
+	isServed := func(repo uint32) (_ bool, err error) {
+		if served == nil {
+			served = roaring.New()
+			err = v.ServedRepos(served.Add)
+		}
+		return served.Contains(repo), err
+	}
+	return eachLasting(v, span, mostAhead/16, date, isServed, func(row *kv.Row, value []byte, lasts bool) bool {
+		var hash uint64
+		if lasts {
+			hash = xxhash.Sum64(row.Key) * (xxhash.Sum64(value) | 1)
+		}
+		return fn(row, hash)
+	})
+}
+
+// eachLasting visits the rows of all apps, and says of each whether it outlasts every merge up to a date, and with what value.
+func eachLasting(v store.View, span kv.Span, ahead int, date time.Time, isServed func(repo uint32) (bool, error), fn func(row *kv.Row, value []byte, lasts bool) bool) error {
 	apps, err := v.Apps()
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	r, err := OpenAppRows(v)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	served, rows, size := map[uint32]bool{}, 0, 0
-	all := append(slices.Clip(r.list.closed), r.list.openLayer())
-	for row := r.merged(all, kv.Span{Lo: from, Hi: to}, leastAhead); row.next(); rows++ {
-		if rows >= runRows || size >= runBytes {
-			next = bytes.Clone(row.Key)
-			break
+	var kept []uint32
+	for _, a := range apps {
+		if !a.Lapsed {
+			kept = append(kept, a.ID)
 		}
-		size += len(row.Key) + len(row.Value)
-		value, counts := row.Value, !row.Deleted && slices.ContainsFunc(apps, func(a store.App) bool { return a.ID == appOf(row.Key) && !a.Lapsed })
-		if counts && appKind(row.Key) == kindCounter {
+	}
+	minute, number := minuteOf(date), make([]byte, 0, binary.MaxVarintLen64)
+	for row := r.merged(append(slices.Clip(r.list.closed), r.list.openLayer()), span, ahead); row.next(); {
+		value, lasts := row.Value, !row.Deleted && slices.Contains(kept, appOf(row.Key))
+		if lasts && appKind(row.Key) == kindCounter {
 			sum := codec.Varint(value)
-			value, counts = binary.AppendVarint(nil, sum), sum != 0 && !lapsed(row.Key, minuteOf(date))
-		} else if counts {
-			repo, known := repoOf(row.Key), false
-			if counts, known = served[repo]; !known {
-				_, counts, err = v.Owner(repo)
-				served[repo] = counts
+			value, lasts = binary.AppendVarint(number, sum), sum != 0 && !lapsed(row.Key, minute)
+		} else if lasts {
+			if lasts, err = isServed(repoOf(row.Key)); err != nil {
 				r.fail(err)
 			}
 		}
-		if counts {
-			run = append(run, Fingerprint{Key: bytes.Clone(row.Key), Value: xxhash.Sum64(value) | 1})
+		if !fn(row.Row, value, lasts) {
+			break
 		}
 	}
-	return run, next, r.Close()
+	return r.Close()
 }

@@ -28,8 +28,27 @@ func TestMergesChangeNoFingerprint(t *testing.T) {
 	m.Lead()
 	before := all()
 	require.NotEmpty(t, before)
+	digests, err := Digests(m.View, nil, 1000, time.Now())
+	require.NoError(t, err)
+	require.Greater(t, len(digests), 1)
+	differing := func() []int {
+		places, err := Differing(m.View, nil, digests, time.Now())
+		require.NoError(t, err)
+		return places
+	}
 	m.MergeRange(1, 4)
 	require.Equal(t, before, all())
+	require.Empty(t, differing())
 	m.MergeAll()
 	require.Equal(t, before, all())
+	require.Empty(t, differing())
+
+	first, err := Digests(m.View, nil, 1, time.Now())
+	require.NoError(t, err)
+	require.Len(t, first, 1)
+	require.NotNil(t, first[0].To, "more rows follow")
+	digests[1].Sum++
+	require.Equal(t, []int{1}, differing())
+	m.Draft(1, 10, 1).Publish()
+	require.Greater(t, len(differing()), 1)
 }
