@@ -18,7 +18,7 @@ x-node: &node
   restart: on-failure # A node that was removed exits with 0.
   stop_grace_period: 60s
   ulimits:
-    nofile: 65536
+    nofile: 524288
   mem_limit: ${NODE_MEMORY:-4g} # A node sizes its caches by this.
 
 services:

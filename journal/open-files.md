@@ -27,3 +27,10 @@ One node on three shared cores with the simulator, 20,000 repos, hosts 100 ms aw
 | 4,096 and 6,000 | 1,409 | 30 s | 0, 0 | 1 |
 
 Connections from peers are not bounded. There are a few for each node, and they come out of the eighth that is given to nobody.
+
+## More tables than open files
+
+Every share was taken of at most 65,536, so the store kept 16,384 files open, whatever the limit. At 27 billion records the model has 270,000 blob files and some tens of thousands of tables, and a seek in a file that is not open costs three more reads.
+The store now gets all of the limit beyond 65,536, up to a million, and the shipped units ask for 524,288, which is systemd's own hard limit. An open table took 0.5 KB in Pebble's cache, among 4,000.
+
+Larger blob files would need larger flushes, and so larger memtables or fewer shards to a flush. That was not tried. No run had a limit above 20,000.

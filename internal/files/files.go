@@ -15,26 +15,29 @@ import (
 const (
 	// Least is the lowest limit under which a node starts.
 	Least = 512
-	// No part has a use for a share of more than this.
-	plenty = 1 << 16
+	// Only the store has a use for a share of more than plenty. It has up to 100,000 files for each terabyte.
+	plenty, most = 1 << 16, 1 << 20
 )
 
-// limit is read after the Go runtime has raised the soft limit to the hard one.
-var limit = func() int {
+// allowed is read after the Go runtime has raised the soft limit to the hard one.
+var allowed = func() int {
 	var l syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &l) != nil {
 		return plenty
 	}
-	return int(min(l.Cur, plenty))
+	return int(min(l.Cur, most))
 }()
+
+// limit is what the shares are taken of.
+var limit = min(allowed, plenty)
 
 // The shares.
 var (
-	Store   = limit / 4       // the data store's tables
-	Hosts   = limit * 11 / 32 // sockets to hosts and the directory, busy or idle
-	Handles = limit / 32      // sockets for checking handles
-	Spool   = limit / 8       // exports that are too large for memory
-	Clients = limit / 8       // connections to the HTTP port
+	Store   = limit/4 + (allowed - limit) // the data store's tables
+	Hosts   = limit * 11 / 32             // sockets to hosts and the directory, busy or idle
+	Handles = limit / 32                  // sockets for checking handles
+	Spool   = limit / 8                   // exports that are too large for memory
+	Clients = limit / 8                   // connections to the HTTP port
 
 	// Streams is how many of Hosts may go to hosts' own streams. Requests need that half only while they dial.
 	Streams = min(Hosts/2, 4096)
