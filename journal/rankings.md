@@ -40,3 +40,14 @@ We reasoned out both causes and did not trace them. Seeds 1 to 100 then passed.
 ## Left
 
 Hashtags are still counted in the latest 500 posts. A window that counts accounts would need private keys that expire.
+
+## A ranking that is 100 minutes old
+
+At 27 billion records the followers' ranking takes five core-minutes, and so is renewed every 100 minutes (modelled).
+
+| Way | Verdict |
+|---|---|
+| More of the cores | Every node would pay one core for ever, and still trail by ten minutes. |
+| The engine keeps twice as many leaders, and sums those again | `Top` would no longer be from one moment of each shard, which apps have been promised. |
+| Bound what any other counter can have gained since | Exact, but merges mix new additions with old, and an expiring counter of new follows is a new version of the app. |
+| Larkfeed sums its first 100 leaders for each request (kept) | The ten that it shows have their present counts and order. One is missing only if it has come from below the hundredth place since the ranking. |

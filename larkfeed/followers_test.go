@@ -3,6 +3,7 @@ package larkfeed
 import (
 	"net/url"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,4 +36,22 @@ func TestAnAccountIsOneFollowerHoweverOftenItFollows(t *testing.T) {
 	requireFollowers(2, 1)
 	bob.Delete(third)
 	requireFollowers(1, 1)
+}
+
+func TestTheLeadersOfAnOldRankingAreCountedAnew(t *testing.T) {
+	t.Parallel()
+	m := apptest.Start(t, withApp(Config))
+	ann, bob := m.Account("ann"), m.Account("bob")
+	unfollow := bob.Create(follows, map[string]string{"subject": ann.DID})
+	m.Account("cat").Create(follows, map[string]string{"subject": ann.DID})
+	ann.Create(follows, map[string]string{"subject": bob.DID})
+	s := service{reader: m.Reader(Config.Name)}
+	top, err := s.ranked(t.Context(), atmirror.Ranking{Prefix: []byte{followerTag}, Size: followedSample})
+	require.NoError(t, err)
+	bob.Delete(unfollow)
+	m.Account("dan").Create(follows, map[string]string{"subject": bob.DID})
+
+	top.AsOf = top.AsOf.Add(-time.Hour)
+	require.NoError(t, s.recount(t.Context(), top))
+	require.Equal(t, []atmirror.Counter{{Key: accountKey(nil, bob.DID), Value: 2}, {Key: accountKey(nil, ann.DID), Value: 1}}, top.Counters)
 }
