@@ -26,3 +26,17 @@ func TestAChangeOfCollectionsSaysThatItWaitsForSpace(t *testing.T) {
 		return errors.Join(err, unless(!p.Kept.Changing && p.Kept.WaitingFor == "", "it has not ended"))
 	})
 }
+
+func TestANewVersionOfAnAppSaysThatItWaitsForSpace(t *testing.T) {
+	disk := &nearlyFull{FS: vfs.Default}
+	w := newWorld(t, small(26, 4), quiet, oneShard, func(c *Config) { c.FS = disk })
+	w.converge()
+	disk.low.Store(true)
+	w.start(versions(ledgerAt(1), ledgerAt(2)))
+	w.eventually(func() error {
+		apps, err := w.node.Apps(t.Context())
+		return errors.Join(err, unless(len(apps) == 2 && strings.Contains(apps[1].WaitingFor, "free space"), "have %+v", apps))
+	})
+	disk.low.Store(false)
+	w.awaitApps(2, "ledger 1 complete", "ledger 2 complete")
+}

@@ -29,6 +29,16 @@ type AppVersion struct {
 
 // Apps lists the versions of the Go apps that the cluster feeds, oldest first.
 func (q *Service) Apps(ctx context.Context) ([]AppVersion, error) {
+	versions, err := q.appVersions(ctx)
+	for i := range versions {
+		if v := &versions[i]; v.Loading && v.WaitingFor == "" {
+			v.WaitingFor = q.lowDisks(ctx)
+		}
+	}
+	return versions, err
+}
+
+func (q *Service) appVersions(ctx context.Context) ([]AppVersion, error) {
 	shards, err := q.calls.apps.CallAll(ctx, none{})
 	all := map[AppRef]AppVersion{}
 	for _, s := range slices.Concat(shards...) {

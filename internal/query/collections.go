@@ -58,7 +58,7 @@ func keptBy(shards []shardProgress) Kept {
 	return k
 }
 
-// lowDisks names the nodes whose lack of space holds a change of collections, or returns "".
+// lowDisks names the nodes whose lack of space holds a change of collections or an app's build, or returns "".
 func (q *Service) lowDisks(ctx context.Context) string {
 	status, _ := q.cluster.Status(ctx) // Without one, no node is named.
 	var names []string

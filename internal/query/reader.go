@@ -72,7 +72,7 @@ func (r *Reader) app(ctx context.Context) (AppRef, error) {
 	if err := r.q.gate.await(ctx, r.q.allShards); err != nil {
 		return AppRef{}, err
 	}
-	versions, err := watched(ctx, r.q.gate, r.q.allShards, r.q.Apps)
+	versions, err := watched(ctx, r.q.gate, r.q.allShards, r.q.appVersions)
 	if err != nil {
 		return AppRef{}, err
 	}
