@@ -39,10 +39,11 @@ type exportCmd struct {
 	client
 	Dir      string   `arg:"" help:"The directory to create, or a new folder like s3://bucket/export."`
 	Only     []string `placeholder:"NSID" help:"Write only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
-	Consumer string   `placeholder:"NAME" help:"Leave a new consumer of this name, whose feed goes on exactly from the export."`
+	Consumer string   `placeholder:"NAME" help:"Leave a new consumer of this name, whose feed goes on exactly from the export. With --follow it is the folder's own (default lake)."`
 	Detail   string   `default:"full" enum:"full,new" help:"That consumer's detail: full (default) or new."`
-	Workers  int      `placeholder:"N" help:"How many files to write at once (default: one for each core)."`
+	Workers  int      `placeholder:"N" help:"How many files to write at once (default: one for each core, or 1 with --follow)."`
 	Zstd     bool     `help:"Compress with zstd and not Snappy, for smaller files that take longer."`
+	followFlags
 }
 
 // manifest says what an export holds. With a consumer, it has the parameters with which to go on.
@@ -75,12 +76,16 @@ func dirTarget(dir, suffix string) (*exportTarget, error) {
 	return &exportTarget{name: dir, dir: partial, publish: func() error { return publish(partial, dir) }, tidy: func() error { return nil }}, os.Mkdir(partial, 0o777)
 }
 
-func (c *exportCmd) Run(ctx context.Context, out io.Writer) (err error) {
+func (c *exportCmd) Run(ctx context.Context, out io.Writer, logs logOutput) (err error) {
 	suffix, began := rand.Text()[:8], time.Now()
 	var to *exportTarget
 	switch {
 	case c.Workers < 0 || c.Workers > maxExportWorkers:
 		err = usageError{fmt.Errorf("--workers must be from 1 to %d", maxExportWorkers)}
+	case c.Follow:
+		return c.follow(ctx, out, logs)
+	case c.followFlags != followFlags{}:
+		err = usageError{errors.New("--every and --keep need --follow")}
 	case bucket.IsAddress(c.Dir):
 		to, err = bucketTarget(ctx, bucket.Open, c.Dir, suffix)
 	default:

@@ -127,7 +127,7 @@ func (s *session) run(ctx context.Context, node, writer string) (committed bool,
 	if err := s.StandBy(ctx, func() (bool, error) { return s.takeOver(ctx, node, writer) }); err != nil {
 		return false, err
 	}
-	lasting, end := withGrace(ctx)
+	lasting, end := sink.WithGrace(ctx, stopGrace)
 	defer end()
 	ctx, stop := context.WithCancel(ctx)
 	var holder sync.WaitGroup
@@ -146,16 +146,6 @@ func (s *session) run(ctx context.Context, node, writer string) (committed bool,
 	// If this fails, a standby waits for the lease to end.
 	_ = s.log.commit(lasting, func(next *state, _ uint64) { next.Writer = "" })
 	return committed, err
-}
-
-// withGrace returns a context that ends stopGrace after ctx.
-func withGrace(ctx context.Context) (context.Context, func()) {
-	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	stop := context.AfterFunc(ctx, func() {
-		syncx.Sleep(lasting, stopGrace)
-		cancel()
-	})
-	return lasting, func() { stop(); cancel() }
 }
 
 // hold keeps the lease until ctx ends.

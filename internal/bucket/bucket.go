@@ -40,6 +40,13 @@ type Bucket interface {
 // Version is an object's former content, or the mark of its deletion.
 type Version struct{ Key, ID string }
 
+// Creator is a bucket that asks its store for a conditional write. Some stores ignore the condition.
+type Creator interface {
+	Bucket
+	// Create is Put, but gives [fs.ErrExist] if the object is there.
+	Create(ctx context.Context, key string, body io.ReadSeeker) error
+}
+
 // Object is an entry of a listing.
 type Object struct {
 	Key  string

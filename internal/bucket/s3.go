@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -51,6 +52,18 @@ func Open(ctx context.Context, address string) (Bucket, error) {
 }
 
 func (b *s3Bucket) Put(ctx context.Context, key string, body io.ReadSeeker) error {
+	return b.put(ctx, key, body, nil)
+}
+
+func (b *s3Bucket) Create(ctx context.Context, key string, body io.ReadSeeker) error {
+	err := b.put(ctx, key, body, new("*"))
+	if statusOf(err) == http.StatusPreconditionFailed {
+		return fmt.Errorf("%s: %w", key, fs.ErrExist)
+	}
+	return err
+}
+
+func (b *s3Bucket) put(ctx context.Context, key string, body io.ReadSeeker, ifNoneMatch *string) error {
 	size, err := body.Seek(0, io.SeekEnd)
 	if err == nil {
 		_, err = body.Seek(0, io.SeekStart)
@@ -61,7 +74,7 @@ func (b *s3Bucket) Put(ctx context.Context, key string, body io.ReadSeeker) erro
 	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(size/slowestUpload)*time.Second)
 	defer cancel()
 	// The store checks the body by a checksum. To sign it too would take a second pass of SHA-256.
-	out, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: new(b.prefix + key), Body: body},
+	out, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: new(b.prefix + key), Body: body, IfNoneMatch: ifNoneMatch},
 		s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware), withMD5)
 	if err == nil {
 		b.noteVersion(out.VersionId)

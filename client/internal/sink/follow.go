@@ -138,8 +138,9 @@ func (w *workers) commitNext(ctx context.Context, b *Batch) (err error) {
 type stream struct {
 	Limits
 	messages chan client.Message
-	err      error // set before messages is closed
-	gathered time.Time
+	err      error     // set before messages is closed
+	gathered time.Time // when the last batch ended
+	batched  int       // bytes since then
 }
 
 func (s *stream) read(ctx context.Context, next func() (client.Message, error)) {
@@ -157,7 +158,7 @@ func (s *stream) read(ctx context.Context, next func() (client.Message, error)) 
 	}
 }
 
-// gather returns the next changes, and the cursor after them if there is one.
+// gather returns the next changes, and the cursor after them if they end a batch.
 func (s *stream) gather() (changes []client.Change, cursor string, err error) {
 	size := 0
 	for msg := range s.messages {
@@ -169,9 +170,12 @@ func (s *stream) gather() (changes []client.Change, cursor string, err error) {
 			}
 		}
 		due := len(s.messages) == 0 && (msg.CaughtUp || time.Since(s.gathered) >= s.Gap)
-		if size >= s.RunBytes || msg.Cursor != "" && (size >= s.BatchBytes || due) {
-			s.gathered = time.Now()
+		if msg.Cursor != "" && (s.batched+size >= s.BatchBytes || due) {
+			s.gathered, s.batched = time.Now(), 0
 			return changes, msg.Cursor, nil
+		} else if size >= s.RunBytes {
+			s.batched += size
+			return changes, "", nil
 		}
 	}
 	return nil, "", s.err

@@ -86,6 +86,16 @@ func (f *Follower) StandBy(ctx context.Context, take func() (bool, error)) error
 	}
 }
 
+// WithGrace returns a context that ends some time after ctx.
+func WithGrace(ctx context.Context, grace time.Duration) (context.Context, func()) {
+	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		syncx.Sleep(lasting, grace)
+		cancel()
+	})
+	return lasting, func() { stop(); cancel() }
+}
+
 // placeLost are the refusals after which the stored cursor is of no use.
 var placeLost = []string{"InvalidCursor", "Restored", "CursorLapsed", "UnknownConsumer"}
 

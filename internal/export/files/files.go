@@ -12,17 +12,14 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/compress"
-	"github.com/parquet-go/parquet-go/compress/snappy"
-	"github.com/parquet-go/parquet-go/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/export"
+	"github.com/larkfeed/atmirror/internal/export/table"
 )
 
 // The directories of the two tables.
@@ -31,23 +28,13 @@ const (
 	ReposDir   = "repos"
 )
 
-// The columns, in the order in which worker.take fills them.
-type (
-	recordRow struct {
-		DID        string `parquet:"did,dict"`
-		Collection string `parquet:"collection,dict"`
-		RKey       string `parquet:"rkey"`
-		CID        string `parquet:"cid,uncompressed"`
-		Record     string `parquet:"record,optional,json"`
-		CBOR       []byte `parquet:"cbor,optional"`
-	}
-	repoRow struct {
-		DID    string `parquet:"did"`
-		Rev    string `parquet:"rev"`
-		Handle string `parquet:"handle,optional"`
-		Host   string `parquet:"host,optional,dict"`
-	}
-)
+// repoRow has the columns in the order in which worker.take fills them.
+type repoRow struct {
+	DID    string `parquet:"did"`
+	Rev    string `parquet:"rev"`
+	Handle string `parquet:"handle,optional"`
+	Host   string `parquet:"host,optional,dict"`
+}
 
 // Options say how the files are written.
 type Options struct {
@@ -55,7 +42,7 @@ type Options struct {
 	// Zstd takes the place of Snappy. The files are a fifth smaller, for about 40% more of the command's
 	// CPU time, so choose it where the disk or the network is the limit. See journal/export.md.
 	Zstd bool
-	// Finished, if set, is given each file once it is closed, and may take it away.
+	// Finished, if set, is given each file once it is whole, and may take it away.
 	Finished func(path string) error
 }
 
@@ -72,15 +59,11 @@ func Write(dir string, frames io.Reader, o Options) (sum Summary, err error) {
 			return sum, err
 		}
 	}
-	var codec compress.Codec = &quickSnappy{}
-	if o.Zstd {
-		codec = &zstd.Codec{Level: zstd.SpeedFastest}
-	}
+	compression := table.Compression(o.Zstd)
 	group, ctx := errgroup.WithContext(context.Background())
 	pages, all := make(chan *export.Frame, 4*o.Workers), make([]*worker, o.Workers)
 	for i := range all {
-		all[i] = newWorker(dir, i, parquet.Compression(codec))
-		all[i].records.finished, all[i].repos.finished = o.Finished, o.Finished
+		all[i] = newWorker(dir, i, compression, o.Finished)
 		group.Go(func() error { return all[i].run(pages, i == 0) })
 	}
 	sum.Cursor, err = export.Receive(frames, dir, func(frame *export.Frame) error {
@@ -94,37 +77,48 @@ func Write(dir string, frames io.Reader, o Options) (sum Summary, err error) {
 	close(pages)
 	err = cmp.Or(group.Wait(), err)
 	for _, w := range all {
-		sum.Repos, sum.Records = sum.Repos+w.repos.rows, sum.Records+w.records.rows
+		sum.Repos, sum.Records = sum.Repos+w.repos.Rows(), sum.Records+w.records.Rows()
 	}
 	return sum, err
 }
 
-// quickSnappy writes Snappy's format with a quicker search for matches than the library's default.
-type quickSnappy struct{ snappy.Codec }
+// series is one worker's files in one directory.
+type series struct {
+	prefix   string                  // of their paths
+	finished func(path string) error // may be nil
+	count    int
+}
 
-func (*quickSnappy) Encode(dst, src []byte) ([]byte, error) { return s2.EncodeSnappy(dst, src), nil }
+func (s *series) Create() (*os.File, error) {
+	s.count++
+	return os.Create(fmt.Sprintf("%s-%05d.parquet", s.prefix, s.count-1))
+}
+
+func (s *series) Finish(file *os.File, _ int64) error {
+	if s.finished == nil {
+		return nil
+	}
+	return s.finished(file.Name())
+}
 
 type worker struct {
-	records, repos *table
+	records, repos *table.Table
 	text           []byte // holds the values of the rows in hand
 }
 
-func newWorker(dir string, number int, compression parquet.WriterOption) *worker {
+func newWorker(dir string, number int, compression parquet.WriterOption, finished func(string) error) *worker {
 	name := fmt.Sprintf("part-%03d", number)
 	return &worker{
-		// Nobody looks for a range of these, and their bounds would be slow to find and large to keep.
-		records: newTable(filepath.Join(dir, RecordsDir, name), recordRow{}, compression,
-			parquet.SkipPageBounds("cid"), parquet.SkipPageBounds("record"), parquet.SkipPageBounds("cbor"),
-			parquet.SkipPageStatistics("cid"), parquet.SkipPageStatistics("record"), parquet.SkipPageStatistics("cbor")),
-		repos: newTable(filepath.Join(dir, ReposDir, name), repoRow{}, compression),
+		records: table.New(&series{prefix: filepath.Join(dir, RecordsDir, name), finished: finished}, table.Record{}, compression),
+		repos:   table.New(&series{prefix: filepath.Join(dir, ReposDir, name), finished: finished}, repoRow{}, compression),
 	}
 }
 
 // run writes pages until there are no more. The first worker always leaves files, so that an empty export can be queried.
 func (w *worker) run(pages <-chan *export.Frame, first bool) (err error) {
-	defer func() { err = errors.Join(err, w.records.close(), w.repos.close()) }()
+	defer func() { err = errors.Join(err, w.records.Close(), w.repos.Close()) }()
 	if first {
-		if err := errors.Join(w.records.open(), w.repos.open()); err != nil {
+		if err := errors.Join(w.records.Open(), w.repos.Open()); err != nil {
 			return err
 		}
 	}
@@ -133,7 +127,7 @@ func (w *worker) run(pages <-chan *export.Frame, first bool) (err error) {
 		if err := frame.EachItem(w.take); err != nil {
 			return err
 		}
-		if err := errors.Join(w.records.flush(), w.repos.flush()); err != nil {
+		if err := errors.Join(w.records.Flush(), w.repos.Flush()); err != nil {
 			return err
 		}
 		frame.Recycle()
@@ -157,25 +151,25 @@ func (w *worker) take(item changelog.Item) error {
 	}
 	did := []byte(part.DID)
 	if !item.More {
-		w.repos.add(0, did)
-		w.repos.add(1, []byte(part.Rev.String()))
-		w.repos.addOptional(2, []byte(strings.ToValidUTF8(part.Handle, "\uFFFD")))
-		w.repos.addOptional(3, []byte(strings.ToValidUTF8(part.Host, "\uFFFD")))
+		w.repos.Add(0, did)
+		w.repos.Add(1, []byte(part.Rev.String()))
+		w.repos.AddOptional(2, []byte(strings.ToValidUTF8(part.Handle, "\uFFFD")))
+		w.repos.AddOptional(3, []byte(strings.ToValidUTF8(part.Host, "\uFFFD")))
 	}
 	return part.EachOp(func(op *atp.Op) {
 		collection, rkey := atp.SplitPath(op.Path)
-		w.records.add(0, did)
-		w.records.add(1, w.keep(append(w.text, collection...)))
-		w.records.add(2, w.keep(append(w.text, rkey...)))
+		w.records.Add(0, did)
+		w.records.Add(1, w.keep(append(w.text, collection...)))
+		w.records.Add(2, w.keep(append(w.text, rkey...)))
 		withCID := op.Odd.AppendTextOr(w.text, &op.CID)
-		w.records.add(3, w.keep(withCID))
+		w.records.Add(3, w.keep(withCID))
 		var asJSON, asCBOR []byte = nil, op.Record
 		if withJSON, err := op.Record.AppendJSON(w.text); err == nil {
 			asJSON, asCBOR = w.keep(withJSON), nil
 		} else if op.Refused() {
 			asCBOR = nil
 		}
-		w.records.addOptional(4, asJSON)
-		w.records.addOptional(5, asCBOR)
+		w.records.AddOptional(4, asJSON)
+		w.records.AddOptional(5, asCBOR)
 	})
 }

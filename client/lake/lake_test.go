@@ -1,0 +1,121 @@
+package lake
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/client/internal/sink"
+	"github.com/larkfeed/atmirror/internal/testenv"
+)
+
+func quiet(m *mirror, dir string) Sink {
+	return Sink{Folder: dir, Nodes: []string{m.url}, Consumer: "lake", Every: 20 * time.Millisecond, Keep: time.Hour, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func eventually(t testing.TB, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(testenv.Patience)
+	for err := check(); err != nil; err = check() {
+		require.True(t, time.Now().Before(deadline) && !t.Failed(), "%v", err)
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// catchUp runs a sink until it has the whole log.
+func catchUp(t *testing.T, s Sink, m *mirror) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	ended := make(chan error, 1)
+	go func() { ended <- s.Run(ctx) }()
+	eventually(t, func() error {
+		state, err := readNewest(ctx, folder(s.Folder))
+		if err == nil && strings.Join(state.Cursors, "") != fmt.Sprint(len(m.log)) {
+			err = errors.New("the sink is behind")
+		}
+		return err
+	})
+	stop()
+	require.NoError(t, <-ended)
+}
+
+func TestAFolderThatIsSomethingElsesIsRefused(t *testing.T) {
+	t.Parallel()
+	m := startMirror(t, testenv.Rand(t))
+	own := quiet(m, t.TempDir())
+	catchUp(t, own, m)
+	other := own
+	other.Consumer = "other"
+	require.ErrorContains(t, other.Run(t.Context()), `follows the consumer "lake"`)
+	other = own
+	other.Collections = []string{"a.b.c"}
+	require.ErrorContains(t, other.Run(t.Context()), "has all collections")
+
+	for _, name := range []string{"notes.txt", "records/part-000-00000.parquet", fileName(recordsDir, 1, 1)} {
+		dir := t.TempDir()
+		require.NoError(t, errors.Join(os.Mkdir(filepath.Join(dir, recordsDir), 0o700), os.WriteFile(filepath.Join(dir, name), nil, 0o600)))
+		require.ErrorContains(t, quiet(m, dir).Run(t.Context()), "it has "+name+", and no manifest")
+	}
+}
+
+// careless is a store that ignores the condition of a write.
+type careless struct{ store }
+
+func (c careless) claim(ctx context.Context, name string, data []byte) error {
+	return errors.Join(c.remove(ctx, []string{name}), c.store.claim(ctx, name, data))
+}
+
+func TestAStoreWithoutConditionalWritesIsRefused(t *testing.T) {
+	t.Parallel()
+	require.ErrorContains(t, prepare(t.Context(), careless{folder(t.TempDir())}), "ignores If-None-Match")
+}
+
+// idleSession holds a folder, and does nothing by itself.
+func idleSession(t testing.TB, dir string) *session {
+	require.NoError(t, prepare(t.Context(), folder(dir)))
+	last, err := readNewest(t.Context(), folder(dir))
+	require.NoError(t, err)
+	s := &session{writer: newWriter(Sink{Keep: time.Hour}, &sink.Follower{}, folder(dir), fullSize), term: last.Number + 1}
+	s.ctx, s.cancel = context.WithCancelCause(t.Context())
+	s.state.Store(&last)
+	require.NoError(t, s.commit(s.ctx, func(*manifest) {}))
+	return s
+}
+
+func TestASinkThatWakesAfterItsSuccessorNeitherCommitsNorSweepsItsFiles(t *testing.T) {
+	t.Parallel()
+	for _, swept := range []bool{false, true} {
+		dir := t.TempDir()
+		paused, successor := idleSession(t, dir), idleSession(t, dir)
+		out := successor.newOutput(t.Context(), "")
+		out.addTombstone("did:web:a", wholeAccount, "", tombstone{1, 1})
+		require.NoError(t, out.close())
+		require.NoError(t, successor.commit(t.Context(), func(next *manifest) { next.Files = out.files }))
+		if swept { // The paused one's next number is then free again.
+			require.NoError(t, successor.sweep(3))
+			_, err := os.Stat(folder(dir).path(manifestName(2)))
+			require.ErrorIs(t, err, fs.ErrNotExist)
+		}
+		require.NoError(t, paused.sweep(1))
+		require.ErrorIs(t, paused.commit(t.Context(), func(*manifest) {}), errOvertaken)
+		newest, err := readNewest(t.Context(), folder(dir))
+		require.NoError(t, err)
+		require.Equal(t, out.files, newest.Files)
+		require.FileExists(t, folder(dir).path(out.files[0].Name))
+	}
+}
+
+func TestTheManualHasTheView(t *testing.T) {
+	page, err := os.ReadFile("../../docs/guides/lake.md")
+	require.NoError(t, err)
+	require.Contains(t, string(page), View("lake"))
+}

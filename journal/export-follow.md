@@ -1,0 +1,1 @@
+# Parquet that stays current
