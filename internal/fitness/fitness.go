@@ -73,9 +73,9 @@ const (
 	nearAfter = 30 * time.Second
 	// The growth is forgotten once it has worked for forgetAfter.
 	forgetAfter = time.Minute
-	// A wait rises and falls, so peers are told the longest of the last longestOf. But a queue
-	// delays some round trips, and distance all, so of those they are told the shortest of the last shortestOf.
-	longestOf, shortestOf = 20, 5
+	// A wait rises and falls, so peers are told the longest of the last longestOf. Of round
+	// trips, which jitter makes both longer and shorter than usual, they are told the median of the last medianOf.
+	longestOf, medianOf = 20, 9
 )
 
 // Waits says how long each kind of work keeps a node waiting. Unknown means that it has none of that kind.
@@ -191,14 +191,15 @@ func (j *Judge) smooth(own Waits) (tell Waits) {
 	j.recent = append(j.recent[max(0, len(j.recent)+1-longestOf):], own)
 	tell = own
 	for kind := range Kinds {
-		for i, waits := range j.recent {
-			switch {
-			case own[kind] == Unknown:
-			case !kind.isRoundTrip():
-				tell[kind] = max(tell[kind], waits[kind])
-			case len(j.recent)-i <= shortestOf:
-				tell[kind] = min(tell[kind], waits[kind])
-			}
+		if own[kind] == Unknown {
+			continue
+		}
+		var recent []time.Duration
+		for _, waits := range j.recent {
+			recent = append(recent, waits[kind])
+		}
+		if tell[kind] = slices.Max(recent); kind.isRoundTrip() {
+			tell[kind] = Median(recent[max(0, len(recent)-medianOf):])
 		}
 	}
 	return tell
