@@ -74,3 +74,26 @@ No window's p99 was over 1.5 s, so the two near misses are a few repos each. In 
 The logs of a Tap test showed a healthy node dropping its clients one second after another node was paused, with "the other nodes cannot reach its peer port".
 It had been paused itself some seconds before. On waking it had found that the others worked without it, and noted that. The note counted only while the controller was silent, and only a survey of its own could clear it,
 which a node makes only while the controller is silent. So it lay there until the controller next failed, however much later. The controller's call now clears it.
+
+## Busy is not broken
+
+**Problem.** Under overload goroutines waited 1 to 2.7 s for a core. Every wait that is timed here then grew, and one rebuild brought seven verdicts of "its disk is slow". Each sent all of a node's leads to peers that then took its backlog.
+The rule for crowded clusters did not help, since it needed half the peers to be full, and a node that has shed its leads is idle. It also made a true verdict a second stricter and 3 s later whenever a backfill filled the cores.
+
+| Option | Verdict |
+|---|---|
+| No timed verdicts | Tried in the review. Throughput still fell, and half-broken nodes would be back. |
+| No verdicts while the cores are full | That was the rule for crowded clusters, now deleted. The machine's meter counts bulk work and neighbours too. |
+| **Widen a node's margins by its own run queue** | Chosen. A yield is timed 20 times a second, and counts four times. |
+
+Two kinds changed their meaning:
+
+- **CPU** is late timers only as far as the process was not using its cores. One that is stopped nine tenths of the time has both late timers and a long queue, so the queue cannot excuse this kind.
+- **Commits** was the age of the events in hand, which is load. It is now that age only while no shard gets further, which still finds a hung store. The 5 s in which a new leader was excused went with it.
+
+A wrong guess, caught by reading: timing the yield between the naps. On a starved node it would have held them up, and so delayed the one verdict that must come.
+
+## Jitter made a node distant
+
+`TestSlowHostSeeds/4` failed one run in twelve. Three nodes had the same 20 ms of jitter. Each compared its present round trip with the *shortest* that its peers had lately had, so a lucky peer made it distant for 30 s.
+Peers are now told the median of the last nine. `TestJitterThatAllShareMakesNoNodeDistant` plays an hour of that.

@@ -37,9 +37,9 @@ type controller struct {
 	current *layout
 
 	// These belong to round.
-	last   *picture
-	nodes  map[NodeID]*history
-	relief relief
+	last  *picture
+	nodes map[NodeID]*history
+	mover mover
 	// prepared is the version that every member had saved by the last survey, during a raise.
 	prepared int
 }
@@ -157,12 +157,7 @@ func (ctl *controller) round(ctx context.Context) (changed bool) {
 		return false
 	}
 	ready := func(id NodeID) bool { return ctl.nodes[id].ready(now) }
-	moves := p.planLeads(ready)
-	for id, relief := range ctl.relief.plan(p, ready, now) {
-		if len(moves[id]) == 0 {
-			moves[id] = relief
-		}
-	}
+	moves := ctl.mover.plan(p, ready, now)
 	orders := map[NodeID]order{}
 	for id := range p.reports {
 		if o := (order{Version: p.Version, Moves: moves[id], Drop: p.removals(id)}); len(o.Moves)+len(o.Drop) > 0 {
@@ -300,7 +295,7 @@ func (c *Cluster) serveOrder(ctx context.Context, o order) (struct{}, error) {
 		})
 	}
 	if len(o.Moves) > 0 && o.Moves[0].Relief {
-		c.log.Info("this node's cores are full, so it hands a shard's lead to a node with some to spare", "shard", o.Moves[0].Slot, "to", o.Moves[0].To)
+		c.log.Info("this node is behind, so it hands a shard's lead to a node with cores to spare", "shard", o.Moves[0].Slot, "to", o.Moves[0].To)
 		c.gauge.relieved(time.Now())
 	}
 	c.moveLeads(ctx, o.Moves)

@@ -15,6 +15,10 @@ const (
 	// leadsPerRound bounds the leads that one node gets for balance's sake in a
 	// round, since each new leader has a backlog to work off.
 	leadsPerRound = 4
+	// A move costs its shard a moment's work. So while any node is behind, the whole cluster makes one in moveSpacing.
+	moveSpacing = time.Second
+	// reliefBacklog is how far behind a node must be to lose a lead for it.
+	reliefBacklog = 3 * time.Second
 	// yieldTime bounds the wait for a voter with newer apps that is slow to take a lead.
 	yieldTime = 8 * time.Second
 	// yieldToAbsent bounds it while that voter is down. With the election before it, commits stay within five seconds.
@@ -28,11 +32,33 @@ const (
 type leadMove struct {
 	Slot   int
 	To     NodeID
-	Relief bool `cbor:",omitempty"` // see relief.go
+	Relief bool `cbor:",omitempty"` // it leaves because its leader is behind
+	// optional says that its leader could go on with it.
+	optional bool
 }
 
-// planLeads returns the moves for each leader to make. Leads leave a node that must not have them at once. Otherwise
-// they go to fit and ready nodes that have not been relieved: from an unfit or distant node, or one that has at least two more.
+// mover spaces the controller's moves. The zero value is ready.
+type mover struct{ movedAt time.Time }
+
+func (m *mover) plan(p *picture, ready func(NodeID) bool, now time.Time) map[NodeID][]leadMove {
+	moves, early := p.planLeads(ready), p.anyBehind() && now.Sub(m.movedAt) < moveSpacing
+	for id := range moves {
+		if moves[id] = slices.DeleteFunc(moves[id], func(move leadMove) bool { return early && move.optional }); len(moves[id]) > 0 {
+			m.movedAt = now
+		}
+	}
+	return moves
+}
+
+func (p *picture) anyBehind() bool {
+	return slices.ContainsFunc(p.Nodes, func(m member) bool { return p.work(m.ID).behind() })
+}
+
+func (p *picture) work(id NodeID) workload { return cmp.Or(p.reports[id], new(report)).Work }
+
+// planLeads returns the moves for each leader to make. Leads leave a node that must not have them, or is unfit, at once.
+// Other moves are optional, and go to ready nodes that have not been relieved: from a node that is distant, is far behind,
+// or has at least two leads more. While any node is behind there is only one of those, to a node with cores to spare.
 func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 	leads, given, moves := map[NodeID]int{}, map[NodeID]int{}, map[NodeID][]leadMove{}
 	for _, g := range p.groups[:p.Shards] {
@@ -40,15 +66,21 @@ func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 			leads[g.Leader]++
 		}
 	}
-	// Few leads move in a round, so those of the node with most go first.
+	// Its only lead would hold the next node up just as well.
+	needsRelief := func(id NodeID) bool { return p.work(id).Backlog > reliefBacklog && leads[id] > 1 }
+	// Few leads move in a round, so the neediest node's go first.
+	// Of those, the ones that have moved least do, or a shard that holds up any node would go round for ever.
 	led := slices.DeleteFunc(slices.Clone(p.groups), func(g *ledGroup) bool { return g == nil })
 	slices.SortStableFunc(led, func(a, b *ledGroup) int {
-		return cmp.Or(cmp.Compare(p.reluctance(b.Leader), p.reluctance(a.Leader)), leads[b.Leader]-leads[a.Leader])
+		return cmp.Or(cmp.Compare(p.reluctance(b.Leader), p.reluctance(a.Leader)),
+			oneIf(needsRelief(b.Leader))-oneIf(needsRelief(a.Leader)), leads[b.Leader]-leads[a.Leader], cmp.Compare(a.Term, b.Term))
 	})
+	behind := p.anyBehind()
 	for _, g := range led {
 		slot := g.Slot
 		forced, flawed := !p.mayLead(g.Leader, g), p.reluctance(g.Leader) == unfit
-		if !forced && !flawed && (slot == p.metaSlot() || !p.still(slot)) {
+		optional := !forced && !flawed
+		if optional && (slot == p.metaSlot() || !p.still(slot) || behind && len(moves) > 0) {
 			continue
 		}
 		var to NodeID
@@ -56,16 +88,18 @@ func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 			if !p.canTakeOver(id, g) {
 				continue
 			}
-			spare := p.reluctance(id) == eager && !p.reports[id].Work.Relieved
+			w := p.work(id)
+			spare := p.reluctance(id) == eager && !w.Relieved && (!behind || !w.behind() && w.Busy < fullBusy)
 			if (forced || ready(id) && (spare || flawed && p.reluctance(id) < unfit)) &&
 				(to == 0 || cmp.Or(cmp.Compare(p.reluctance(id), p.reluctance(to)), leads[id]-leads[to]) < 0) {
 				to = id
 			}
 		}
-		if to == 0 || !forced && (leads[g.Leader]-leads[to] < 2 && p.reluctance(g.Leader) == eager || given[to] >= leadsPerRound) {
+		even := leads[g.Leader]-leads[to] < 2 && p.reluctance(g.Leader) == eager
+		if to == 0 || !forced && (even && !needsRelief(g.Leader) || given[to] >= leadsPerRound) {
 			continue
 		}
-		moves[g.Leader] = append(moves[g.Leader], leadMove{Slot: slot, To: to})
+		moves[g.Leader] = append(moves[g.Leader], leadMove{Slot: slot, To: to, Relief: optional && even, optional: optional})
 		if slot != p.metaSlot() {
 			leads[g.Leader]--
 			leads[to]++

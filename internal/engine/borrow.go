@@ -16,12 +16,10 @@ import (
 
 // In a small cluster every node reads the relays for itself. One that alone is cut off from a relay
 // borrows its shards' frames from another node, as a follower does, until its own way works again.
+// A node that is only slow to read, or that the relay has dropped for it, is not cut off.
 
 const (
-	// borrowAfter is for how long another node must have had the relay while this one has not. It
-	// is longer than the stream's backoff, so that the end of a relay's outage starts no borrowing.
-	borrowAfter = 5 * time.Second
-	// A connection that brings nothing for silentAfter, and then for as long again while another node is ahead, is not waited for.
+	// A stream that has not moved for silentAfter is in question. A new connection then gets as long to show that the relay is in reach.
 	silentAfter = time.Second
 	// retryOwnEvery spaces a borrower's trials of its own way.
 	retryOwnEvery = 10 * time.Second
@@ -80,25 +78,27 @@ type loan struct{ from atomic.Uint64 }
 func (l *loan) lender() cluster.NodeID { return cluster.NodeID(l.from.Load()) }
 
 func (n *Node) borrowWhileCutOff(router *firehose.Router, origin string, l *loan) {
-	for workedAt, evenAt := time.Now(), time.Now(); syncx.Sleep(n.ctx, silentAfter/2); {
-		var lender offer
+	var seq atp.Seq
+	for movedAt := time.Now(); syncx.Sleep(n.ctx, silentAfter/4); {
 		st := router.Status()
-		if n.routedStreams() == 0 && n.cluster.Size() > 1 && (!st.Works() || isSilent(st)) {
-			lender = n.bestOffer(origin)
+		waiting := st.Works() && (st.Behind > 0 || st.LastFrame.IsZero()) // for its shards, or for the first frame
+		if st.Seq != seq || waiting || n.routedStreams() > 0 || n.cluster.Size() == 1 {
+			seq, movedAt = st.Seq, time.Now()
 		}
-		if lender.Node == 0 || st.Works() {
-			workedAt = time.Now()
+		if time.Since(movedAt) < silentAfter {
+			continue
 		}
-		if lender.Seq <= st.Seq || !isSilent(st) {
-			evenAt = time.Now()
+		lender := n.bestOffer(origin)
+		if lender.Seq <= seq || router.Status().Seq != seq {
+			continue
 		}
-		if time.Since(workedAt) >= borrowAfter || time.Since(evenAt) > silentAfter {
-			n.cfg.Logger.Warn("this node cannot reach a relay that another can, so it gets the stream from that one", "stream", router.Status().URL)
+		if !router.Reaches(n.ctx, lender.Seq, silentAfter) && router.Status().Seq == seq && n.ctx.Err() == nil {
+			n.cfg.Logger.Warn("this node cannot reach a relay that another can, so it gets the stream from that one", "stream", st.URL)
 			l.from.Store(uint64(lender.Node))
 			n.awaitLoansEnd(router)
 			l.from.Store(0)
-			workedAt, evenAt = time.Now(), time.Now()
 		}
+		movedAt = time.Now()
 	}
 }
 
@@ -110,7 +110,7 @@ func (n *Node) awaitLoansEnd(router *firehose.Router) {
 			return
 		}
 		if time.Since(triedAt) >= retryOwnEvery {
-			if router.Try(n.ctx, st.Seq) > 0 {
+			if router.Reaches(n.ctx, st.Seq, silentAfter) {
 				return
 			}
 			triedAt = time.Now()

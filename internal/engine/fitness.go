@@ -24,8 +24,8 @@ import (
 
 const (
 	workPoll = 200 * time.Millisecond
-	// A new leader inherits a backlog, which says nothing of its node until it is worked off, or for settleTime.
-	settleTime = 5 * time.Second
+	// A full ring caps how long events wait on a node. So once they wait lateAge, the time for which they have done so counts too.
+	lateAge = fitness.Behind / 2
 	// So many peers are asked to dial a server, and get peerDialTime for it.
 	dialingPeers = 2
 	peerDialTime = time.Second
@@ -36,7 +36,8 @@ type workTimer struct {
 	directory, hosts fitness.Answers
 	named            map[string]*fitness.Answers // by the address of each server that the operator has named
 	reach            map[fitness.Kind]*fitness.Reach
-	commits          atomic.Int64 // a time.Duration
+	age, standstill  atomic.Int64 // of the events in hand; each is a time.Duration
+	lagging          atomic.Bool  // some shard is behind, and getting further
 	dial             *rpc.NodeMethod[[]string, bool]
 }
 
@@ -44,14 +45,19 @@ func (w *workTimer) waits() (waits fitness.Waits) {
 	for kind, reach := range w.reach {
 		waits[kind] = reach.Wait()
 	}
-	waits[fitness.Commits] = time.Duration(w.commits.Load())
+	waits[fitness.Commits] = time.Duration(w.standstill.Load())
 	return waits
 }
+
+// backlog is how long events wait in half of the shards that this node leads, or have been late.
+func (w *workTimer) backlog() time.Duration { return time.Duration(w.age.Load()) }
+
+func (w *workTimer) behind() bool { return w.backlog() > fitness.Behind }
 
 // wireFitness returns the network for requests to the hosts and the directory.
 func (n *Node) wireFitness() machine.Network {
 	w := &n.work
-	w.commits.Store(int64(fitness.Unknown))
+	w.standstill.Store(int64(fitness.Unknown))
 	w.dial = rpc.RegisterNode(n.cluster.Calls(), "fitness.dial", func(ctx context.Context, addrs []string) (bool, error) { return n.dialAny(ctx, addrs), nil })
 	reach := func(silence func() fitness.Silence) *fitness.Reach {
 		return &fitness.Reach{Dial: n.dialAny, PeerDials: n.peerDials, Silence: func() fitness.Silence {
@@ -76,23 +82,28 @@ func (n *Node) watchWork() {
 	for _, reach := range n.work.reach {
 		n.wg.Go(func() { reach.Run(n.ctx) })
 	}
-	var settlesAt map[*shard.Leader]time.Time
-	for syncx.Sleep(n.ctx, workPoll) {
-		var waits []time.Duration
-		now, before := time.Now(), settlesAt
-		settlesAt = map[*shard.Leader]time.Time{}
+	var oldest map[*shard.Leader]time.Time
+	for movedAt, timelyAt := time.Now(), time.Now(); syncx.Sleep(n.ctx, workPoll); {
+		var ages []time.Duration
+		before, lagging := oldest, false
+		oldest = map[*shard.Leader]time.Time{}
 		for _, found := range n.leaders.Range {
 			l := found.(*shard.Leader)
-			wait := l.OwnDelay()
-			settlesAt[l] = cmp.Or(before[l], now.Add(settleTime))
-			if left := settlesAt[l].Sub(now); left <= 0 || left < settleTime-time.Second && wait > 0 && wait < workPoll {
-				waits, settlesAt[l] = append(waits, wait), now
+			if oldest[l], ages = l.Oldest(), append(ages, l.OwnDelay()); !before[l].IsZero() && !before[l].Equal(oldest[l]) {
+				movedAt, lagging = time.Now(), lagging || l.OwnDelay() > lateAge
 			}
 		}
-		if len(waits) < 2 {
-			waits = nil // One shard that is stuck would be so on any node.
+		age := fitness.Median(ages)
+		standstill := min(age, time.Since(movedAt))
+		if len(ages) < 2 {
+			standstill = fitness.Unknown // One shard that is stuck would be so on any node.
 		}
-		n.work.commits.Store(int64(fitness.Median(waits)))
+		if age < lateAge {
+			timelyAt = time.Now()
+		}
+		n.work.age.Store(int64(max(age, time.Since(timelyAt))))
+		n.work.standstill.Store(int64(standstill))
+		n.work.lagging.Store(lagging)
 	}
 }
 

@@ -276,7 +276,7 @@ func (n *Node) wire() {
 			n.scrub.FoundBadFile(int(s), err)
 		}
 	}
-	member.ReadWhole, member.Waits = n.readWhole, n.work.waits
+	member.ReadWhole, member.Waits, member.Backlog = n.readWhole, n.work.waits, n.work.backlog
 	n.merger, member.Strain = n.newMerger(), n.mergeStrain
 	member.Borrowed = func() uint64 { return n.brake.Borrowed() + n.merger.Borrowed() }
 	n.cluster = cluster.New(member)

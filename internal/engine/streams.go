@@ -124,7 +124,7 @@ func (n *Node) offerWhileSlow(router *firehose.Router, origin string, place int)
 		if st.Connected || n.streamRole(place) != firehose.Reader {
 			connectedAt = time.Now()
 		}
-		if time.Since(connectedAt) > lostAfter || st.Slow && st.Served > 0 && 2*n.routedStreams() <= n.cluster.Size() {
+		if time.Since(connectedAt) > lostAfter || st.Slow && !n.work.behind() && st.Served > 0 && 2*n.routedStreams() <= n.cluster.Size() {
 			if n.offerStream(router, origin, place) {
 				n.cfg.Logger.Warn("the stream arrives slower than it is written, so a node that gets it faster will read it", "stream", st.URL)
 			} else {

@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/hoststream"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // hostStreamCalls carry what the relays bring of each host to all nodes, and hosts' own frames to their shards.
@@ -57,6 +58,9 @@ func (n *Node) openHostStreams() {
 				}
 			}
 			return false
+		},
+		Behind: func() bool {
+			return (n.work.behind() || n.work.lagging.Load()) && n.cluster.ActiveVersion() >= version.Seventh
 		},
 		Date: n.env.Wall.Agreed,
 	})

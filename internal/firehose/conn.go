@@ -18,9 +18,9 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/fitness"
 	"github.com/larkfeed/atmirror/internal/hosts/limiter/budget"
 	"github.com/larkfeed/atmirror/internal/machine"
-	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -82,7 +82,8 @@ func (e *Endpoint) stream(ctx context.Context, cursor atp.Seq, r reader) error {
 
 func (e *Endpoint) watch(ctx context.Context, ws *websocket.Conn, r reader) error {
 	pinged := time.Now()
-	for syncx.Sleep(ctx, e.time.tick) {
+	// A reader that waits for a core must not be taken for a relay that is silent.
+	for fitness.SleepFairly(ctx, e.time.tick) {
 		now := time.Now()
 		if err := r.tick(now); err != nil {
 			return err
@@ -238,9 +239,10 @@ type reconnects struct {
 	backoff *backoff.ExponentialBackOff
 	// quiet is how long a connection may go without frames before it is
 	// replaced, which is the only way to tell a quiet stream from a stuck one.
-	quiet time.Duration
-	stuck int // connections in a row that echoed and then broke
-	time  *timing
+	quiet   time.Duration
+	wasBusy bool // some connection has brought many frames
+	stuck   int  // connections in a row that echoed and then broke
+	time    *timing
 }
 
 func newPacer(t *timing) reconnects {
@@ -272,11 +274,14 @@ func (p *reconnects) ended(err error, t *tracker) time.Duration {
 func (p *reconnects) tooQuiet(silence time.Duration, t *tracker) bool {
 	const busy = 100 // frames on one connection
 	if t.accepted >= busy {
-		p.quiet = p.time.quiet
+		p.quiet, p.wasBusy = p.time.quiet, true
 	}
 	limit := p.quiet
-	if t.resuming {
-		limit = min(limit, p.time.dead) // Nothing shows that this connection ever worked.
+	switch { // Until its echo, nothing shows that a connection ever worked.
+	case t.resuming && p.wasBusy:
+		limit = p.time.quiet // The relay is as good as down, and is tried as often. The others may fail at any moment.
+	case t.resuming:
+		limit = min(limit, p.time.dead)
 	}
 	if silence < limit {
 		return false

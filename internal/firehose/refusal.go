@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -65,6 +66,7 @@ func (r *refusals) note(failed bool, patience time.Duration, now time.Time) (pro
 type probe struct {
 	limit      time.Duration // for which it must stay open, if no frame comes
 	needsFrame bool
+	least      atp.Seq // a frame before it does not count
 	openedAt   time.Time
 }
 
@@ -81,7 +83,12 @@ func (s *Source) servesWindow(ctx context.Context) bool {
 
 func (p *probe) opened(now time.Time) { p.openedAt = now }
 
-func (p *probe) frame(context.Context, *verify.Header, []byte, time.Time) error { return errWorks }
+func (p *probe) frame(_ context.Context, h *verify.Header, _ []byte, _ time.Time) error {
+	if h.Seq < p.least {
+		return nil
+	}
+	return errWorks
+}
 
 func (p *probe) tick(now time.Time) error {
 	switch {

@@ -224,7 +224,7 @@ func (r *Router) Subscribe(shard int, after atp.Seq, mark Mark) *Tail {
 // Next is [Subscription.Next]. It fails only once ctx ends or the router stops.
 func (t *Tail) Next(ctx context.Context) (Batch, error) {
 	r := t.router
-	for {
+	for ctx.Err() == nil {
 		b, err := t.next(ctx)
 		if err == nil {
 			t.through.Store(int64(b.Through))
@@ -234,9 +234,10 @@ func (t *Tail) Next(ctx context.Context) (Batch, error) {
 		t.Close()
 		r.cfg.Logger.Debug("a shard subscribes again", "shard", t.shard, "err", err)
 		if !syncx.Sleep(ctx, r.time.retry) || r.ctx.Err() != nil {
-			return Batch{}, cmp.Or(ctx.Err(), ErrClosed)
+			break
 		}
 	}
+	return Batch{}, cmp.Or(ctx.Err(), ErrClosed)
 }
 
 func (t *Tail) next(ctx context.Context) (Batch, error) {
@@ -245,7 +246,14 @@ func (t *Tail) next(ctx context.Context) (Batch, error) {
 	}
 	ctx, cancel := syncx.Within(ctx, t.era.ctx)
 	defer cancel()
-	return t.from.Next(ctx)
+	b, err := t.from.Next(ctx)
+	if own, isOwn := t.from.(*Subscription); err != nil && isOwn && t.era.ctx.Err() != nil && t.router.ctx.Err() == nil {
+		// What the stopped source has read need not be fetched again.
+		if b, ok := own.take(); ok {
+			return b, nil
+		}
+	}
+	return b, err
 }
 
 func (t *Tail) attach() {

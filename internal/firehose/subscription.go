@@ -151,6 +151,13 @@ func (sub *Subscription) Next(ctx context.Context) (Batch, error) {
 	return Batch{}, ctx.Err()
 }
 
+// take is Next without the wait.
+func (sub *Subscription) take() (Batch, bool) {
+	sub.src.mu.Lock()
+	defer sub.src.mu.Unlock()
+	return sub.takeLocked()
+}
+
 // Behind reports whether the shard is working through old frames. It is false
 // while the relay is down or quiet, as there is nothing to work through.
 func (sub *Subscription) Behind() bool {

@@ -3,9 +3,11 @@ package firehose
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/fitness"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -57,6 +59,19 @@ func (r *Router) Try(ctx context.Context, after atp.Seq) (rate float64) {
 		return 0
 	}
 	return float64(t.last-t.first) / t.lastAt.Sub(t.firstAt).Seconds()
+}
+
+// Reaches reports whether a new connection soon brings a frame that the relay is known to have, or a later one.
+func (r *Router) Reaches(ctx context.Context, known atp.Seq, patience time.Duration) bool {
+	var timer sync.WaitGroup
+	defer timer.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer.Go(func() {
+		fitness.SleepFairly(ctx, patience)
+		cancel()
+	})
+	return errors.Is(r.endpoint().stream(ctx, max(known-1, 0), &probe{limit: r.time.dead, needsFrame: true, least: known}), errWorks)
 }
 
 // Outrun reports whether try, which calls another node's Try, does clearly better than this node's own connection.

@@ -2,7 +2,7 @@
 //
 // Each node times every [Kind] of its work, and tells its peers. It then judges itself: it has a flaw while one kind
 // keeps it waiting far longer than it does most nodes. So a fault that all share is nobody's flaw, and no verdict
-// has to reach a node whose links are the trouble. journal/fitness.md has the reasons.
+// has to reach a node whose links are the trouble. Being busy or behind is no flaw. journal/fitness.md has the reasons.
 package fitness
 
 import (
@@ -13,19 +13,22 @@ import (
 	"github.com/cenkalti/backoff/v5"
 )
 
+// Behind is the age of its waiting events from which a node counts as behind.
+const Behind = time.Second
+
 // Kind is a kind of work.
 type Kind uint8
 
 // The kinds, with causes ahead of their effects.
 const (
 	Disk      Kind = iota // the oldest write that is not synced
-	CPU                   // how late its timers were in the last second
+	CPU                   // see [Cores.Withheld]
 	Links                 // entries on their way to or from half of its peers
 	Delay                 // the round trip to half of its peers, beyond the best that it has had to each
 	Relay                 // a connection that a peer can make; see [Reach]
 	Directory             // likewise
 	Hosts                 // likewise
-	Commits               // the oldest event that half of its shards have in hand
+	Commits               // events that half of its shards have in hand, while none gets further
 	Distance              // the round trip to half of its peers
 	Kinds
 )
@@ -52,7 +55,7 @@ var rules = [Kinds]struct {
 	Relay:     {"it cannot reach a relay", 0, 0},
 	Directory: {"it cannot reach the directory", 0, 0},
 	Hosts:     {"it cannot reach the hosts", 0, 0},
-	Commits:   {"it applies commits late", time.Second, 500 * time.Millisecond},
+	Commits:   {"it has stopped applying commits", time.Second, 500 * time.Millisecond},
 	Distance:  {"it is far from the other nodes", 5 * time.Millisecond, 1500 * time.Millisecond}, // Zones of one region are 1 or 2 ms apart.
 }
 
@@ -61,9 +64,6 @@ const (
 	newsTime = 200 * time.Millisecond
 	// Full cores delay every message, so they widen the margins of round trips by busyMargin.
 	busyMargin = 50 * time.Millisecond
-	// They stretch every other wait too, even a sync or a dial. So while its peers are as full, and could not do
-	// its work, a node's flaws must be worse by crowdedMargin, and outlast a second check of a server.
-	crowdedMargin, crowdedPatience = time.Second, recheckEvery + time.Second
 	// A node turns clients away once a flaw has shown over failingAfter, and until it has been gone for firstRest.
 	failingAfter = 500 * time.Millisecond
 	// Some flaws show only under work. So a node rests restGrowth times longer each time that work brings one back.
@@ -135,32 +135,35 @@ func (e *episode) note(now time.Time, leastRest time.Duration) {
 
 // Peer is what a live node has last told this one.
 type Peer struct {
-	Waits            Waits
-	Unfit, CoresFull bool
+	Waits Waits
+	Unfit bool
+}
+
+// Load is how busy a node is, which stretches its waits with no fault of the machine's.
+type Load struct {
+	CoresFull bool
+	Queueing  time.Duration // see [Cores.Queueing]
 }
 
 // Step takes this node's waits, about ten times a second. It returns the verdict, and the waits to tell the peers.
-func (j *Judge) Step(now time.Time, own Waits, coresFull bool, peers []Peer) (v Verdict, tell Waits) {
+func (j *Judge) Step(now time.Time, own Waits, load Load, peers []Peer) (v Verdict, tell Waits) {
 	if j.tooLongSince[Distance].IsZero() {
 		own[Delay] = 0 // Its peers are as slow, though some may never have known better.
 	}
 	// While most nodes are short of CPU, any wait may be chance.
 	slack := j.Slack + max(0, usual(CPU, peers)-rules[CPU].margin/2)
-	// Late commits on full cores are load. Peers that are as full would only fall behind with it in their turn.
-	roomy := len(slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.CoresFull }))
-	crowded := coresFull && 2*roomy <= len(peers)
 	for kind := range Kinds {
 		rule := rules[kind]
 		if rule.margin > 0 {
 			rule.margin += slack
 		}
-		if kind.isRoundTrip() && coresFull {
+		if rule.margin > 0 && kind != CPU {
+			rule.margin += load.Queueing
+		}
+		if kind.isRoundTrip() && load.CoresFull {
 			rule.margin += busyMargin
 		}
-		if crowded {
-			rule.margin, rule.patience = rule.margin+crowdedMargin, max(rule.patience, crowdedPatience)
-		}
-		if usual := usual(kind, peers); usual == Unknown || kind == Commits && crowded || own[kind] <= kind.factor()*usual+rule.margin {
+		if usual := usual(kind, peers); usual == Unknown || own[kind] <= kind.factor()*usual+rule.margin {
 			j.tooLongSince[kind] = time.Time{}
 		} else if j.tooLongSince[kind] = cmp.Or(j.tooLongSince[kind], now); now.Sub(j.tooLongSince[kind]) >= rule.patience {
 			j.note(kind, now)

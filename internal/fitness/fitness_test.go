@@ -33,7 +33,7 @@ func (g *group) pass(d time.Duration, kind Kind, wait func(node int) time.Durati
 				own[Distance] = own[Delay]
 			}
 			peers := append(g.told[:node:node], g.told[node+1:]...)
-			g.verdicts[node], g.told[node].Waits = g.judges[node].Step(g.now, own, false, peers)
+			g.verdicts[node], g.told[node].Waits = g.judges[node].Step(g.now, own, Load{}, peers)
 			g.told[node].Unfit = g.verdicts[node].Unfit != ""
 		}
 	}
@@ -188,16 +188,4 @@ func TestADistanceThatComesAndGoesChangesTheVerdictOnce(t *testing.T) {
 	require.Equal(t, 1, changes)
 	g.pass(time.Minute, Distance, none)
 	require.False(t, g.verdicts[1].Distant)
-}
-
-func TestLateCommitsOnFullCoresAreAFlawOnlyIfMostPeersHaveRoom(t *testing.T) {
-	for _, tt := range []struct{ full, peerFull, unfit bool }{{true, true, false}, {true, false, true}, {false, true, true}} {
-		var j Judge
-		var v Verdict
-		now := time.Now()
-		for i := range time.Duration(30) {
-			v, _ = j.Step(now.Add(i*100*time.Millisecond), Waits{Commits: 5 * time.Second}, tt.full, []Peer{{CoresFull: tt.peerFull}, {}})
-		}
-		require.Equal(t, tt.unfit, v.Unfit != "", "%+v", tt)
-	}
 }

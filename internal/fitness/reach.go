@@ -97,7 +97,7 @@ func (r *Reach) cutOff(ctx context.Context, silent string) bool {
 		return false
 	}
 	dials.Go(dial) // The server may have come back only now.
-	return syncx.Sleep(ctx, dialPatience/2+time.Since(began))
+	return syncx.Sleep(ctx, time.Since(began)) && SleepFairly(ctx, dialPatience/2)
 }
 
 // Any tries all items at once, until one passes.

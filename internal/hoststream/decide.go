@@ -66,11 +66,11 @@ type decider struct {
 	hosts map[string]*host
 	all   flow
 	// These say when each was last so.
-	workedAt, stalledAt, lateAt, outageAt, listedAt time.Time
+	workedAt, stalledAt, lateAt, outageAt, listedAt, decidedAt time.Time
 }
 
 func newDecider(s *Service) *decider {
-	return &decider{Service: s, hosts: map[string]*host{}, workedAt: time.Now()}
+	return &decider{Service: s, hosts: map[string]*host{}, workedAt: time.Now(), decidedAt: time.Now()}
 }
 
 func (d *decider) host(name string) *host {
@@ -94,7 +94,9 @@ func (d *decider) hear(r Report, now time.Time) {
 		}
 	}
 	// A few wrong clocks must not count, and neither must one late relay beside a timely one.
-	if slices.Sort(dated); len(dated) > 0 {
+	if slices.Sort(dated); r.Behind {
+		d.stalledAt = now
+	} else if len(dated) > 0 {
 		d.noteAges(r.Relayed, dated[len(dated)*3/4], now)
 	}
 	for name, m := range r.Missed {
@@ -127,16 +129,17 @@ func (d *decider) noteAges(relayed map[string]Count, typical atp.Rev, now time.T
 	}
 }
 
-// silence leaves out the time in which this node would not have noticed a commit.
+// silence leaves out the time in which some node would not have noticed a commit.
 func (d *decider) silence(f *flow, now time.Time) time.Duration {
 	return min(now.Sub(f.heardAt), now.Sub(d.stalledAt))
 }
 
 func (d *decider) decide(ctx context.Context, now time.Time) {
-	if !d.RelaysDown() {
+	wasStopped := now.Sub(d.decidedAt) >= leastSilence
+	if d.decidedAt = now; !d.RelaysDown() || wasStopped {
 		d.workedAt = now
 	}
-	if d.Stalled() {
+	if d.Stalled() || wasStopped {
 		d.stalledAt = now
 	}
 	streams := d.open()

@@ -30,6 +30,8 @@ type Report struct {
 	Missed  map[string]Missed `cbor:"2,keyasint,omitempty"`
 	// Replaying has the hosts whose streams are about to bring what the relays have not.
 	Replaying []string `cbor:"3,keyasint,omitempty"`
+	// Behind, from version.Seventh, says that some shard of the node has a backlog. So what it lacks, or gets late, is no fault of the relays.
+	Behind bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Count is some of a host's commits.

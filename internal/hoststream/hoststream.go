@@ -50,6 +50,8 @@ type Config struct {
 	Deliver func(ctx context.Context, shard int, frames []Frame) ([]Use, error)
 	// RelaysDown reports whether no relay works, and Stalled whether this node is slow to take their frames.
 	RelaysDown, Stalled func() bool
+	// Behind gives [Report.Behind].
+	Behind func() bool
 	// Date is the true one, as well as the node knows it.
 	Date func() time.Time
 	// Sockets is how many may be open, and Bytes how much of their frames may be on its way to the shards. As much again may wait for shards without a leader.
@@ -139,7 +141,7 @@ func (s *Service) Run(ctx context.Context) {
 					report.Replaying = append(report.Replaying, st.host)
 				}
 			}
-			if len(report.Relayed)+len(report.Missed)+len(report.Replaying) > 0 {
+			if report.Behind = s.Behind(); report.Behind || len(report.Relayed)+len(report.Missed)+len(report.Replaying) > 0 {
 				s.tasks.Go(func() { // A node that hangs must not make hosts seem silent.
 					ctx, cancel := context.WithTimeout(ctx, lateAfter)
 					defer cancel()

@@ -68,7 +68,7 @@ func TestAnOutageOpensTheLargestHostsFirstAtAPaceAndWithinTheBound(t *testing.T)
 		c, began := &crowd{count: hosts, dialled: map[int64]time.Time{}}, time.Now()
 		s := New(Config{
 			Hosts: c, Sightings: new(Sightings), Shards: 1, ShardOf: func(string) int { return 0 }, Sockets: sockets,
-			Broadcast: func(context.Context, Report) {}, RelaysDown: func() bool { return true }, Stalled: func() bool { return false },
+			Broadcast: func(context.Context, Report) {}, RelaysDown: func() bool { return true }, Stalled: func() bool { return false }, Behind: func() bool { return false },
 			Date: time.Now, Logger: slog.New(slog.DiscardHandler),
 		})
 		go s.Run(t.Context())

@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/fitness"
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // fitnessGauge is what a Host keeps to judge its own fitness.
 type fitnessGauge struct {
 	last  atomic.Pointer[judged]
 	judge fitness.Judge // belongs to checkFitness
-
 }
 
 type judged struct {
@@ -26,31 +24,24 @@ func (h *Host) Fitness() fitness.Verdict { return h.fitness.last.Load().verdict 
 
 func (h *Host) uptime() time.Duration { return time.Since(h.opened) }
 
-// watchFitness judges the node once a tick. Timers jump Go's own queue, so what its sleeps overrun
-// is CPU that the machine has withheld. One long pause counts for no more than a tick.
+// watchFitness judges the node once a tick. A nap of a whole tick could keep in step with a CPU quota.
 func (h *Host) watchFitness() {
-	var overruns [20]time.Duration
-	var sum time.Duration
-	// A sleep of a whole tick could keep in step with a CPU quota.
-	for i, began := 0, time.Now(); syncx.Sleep(h.ctx, h.cfg.Tick/2); i, began = (i+1)%len(overruns), time.Now() {
-		overrun := min(time.Since(began)-h.cfg.Tick/2, h.cfg.Tick)
-		if sum, overruns[i] = sum-overruns[i]+overrun, overrun; i%2 == 0 {
-			h.checkFitness(sum)
-		}
+	for cores := new(fitness.Cores); cores.Nap(h.ctx, h.cfg.Tick/2) && cores.Nap(h.ctx, h.cfg.Tick/2); {
+		h.checkFitness(cores)
 	}
 }
 
 // checkFitness touches neither the disk nor the data store, which may hang.
-func (h *Host) checkFitness(cpu time.Duration) {
+func (h *Host) checkFitness(cores *fitness.Cores) {
 	f := &h.fitness
 	own, coresFull := fitness.Waits{}, false
 	if h.cfg.Work != nil {
 		own, coresFull = h.cfg.Work()
 	}
-	own[fitness.Disk], own[fitness.CPU] = h.log.Stalled(), cpu
+	own[fitness.Disk], own[fitness.CPU] = h.log.Stalled(), cores.Withheld()
 	peers := h.timeLinks(&own)
 	next := new(judged)
-	next.verdict, next.told = f.judge.Step(time.Now(), own, coresFull, peers)
+	next.verdict, next.told = f.judge.Step(time.Now(), own, fitness.Load{CoresFull: coresFull, Queueing: cores.Queueing()}, peers)
 	h.setFlags(flagCoresFull, coresFull)
 	h.setFlags(flagUnfit, next.verdict.Unfit != "")
 	switch was, now := f.last.Swap(next).verdict, next.verdict; {
@@ -71,7 +62,7 @@ func (h *Host) timeLinks(own *fitness.Waits) (peers []fitness.Peer) {
 		link, theirs := p.timer.read(h, p.live() && p.silence() < silentTicks/2)
 		if p.live() {
 			live, links = append(live, p), append(links, link)
-			peers = append(peers, fitness.Peer{Waits: theirs, Unfit: p.flags.Load()&flagUnfit != 0, CoresFull: p.flags.Load()&flagCoresFull != 0})
+			peers = append(peers, fitness.Peer{Waits: theirs, Unfit: p.flags.Load()&flagUnfit != 0})
 		}
 	})
 	// One slow link does not show at which end the fault is, and the others may be idle.
