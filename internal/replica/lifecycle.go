@@ -46,7 +46,9 @@ func (h *Host) restore(id uint16) error {
 	if state.Condition == importing {
 		return h.erase(id, applied{})
 	}
-	if last.Index == 0 && state.Index == 0 && state.Condition != hollow {
+	// A blank replica may have nothing yet but the outcome of its hearing, which a voter that has died since cannot give again.
+	_, heard := h.hearsayOf(id)
+	if last.Index == 0 && state.Index == 0 && state.Condition != hollow && (!heard || state.Condition != whole) {
 		return nil // Dropped, or never given anything.
 	}
 	_, err = h.add(id)

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -136,6 +138,34 @@ func TestABlankReplicaCopiesWithoutALeaderBeforeItVotes(t *testing.T) {
 		a.start()
 		require.False(t, b.start().Blank())
 		b.shows(0, "a", "1")
+	})
+}
+
+func TestABlankReplicaKeepsItsHearingThroughACrashBeforeItsFirstEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var starved atomic.Pointer[machine]
+		net := newNetwork(t)
+		net.seals, net.sending = true, func(to *machine, lane Lane, _ []byte) {
+			for lane == LaneEntries && to == starved.Load() {
+				time.Sleep(testTick)
+			}
+		}
+		defer starved.Store(nil)
+		machines := net.add(3)
+		a, b, c := machines[0], machines[1], machines[2]
+		found(t, 1, machines...)
+		net.set(0, "a", []byte("new"), a)
+		starved.Store(c)
+		c.wipe()
+		c.start()
+		net.eventually("it has heard both voters", func() bool { return c.up().group(0).term.Load() != 0 })
+		crash(killed, b)
+		c.awaitSealNaming(a)
+		require.Zero(t, c.status(0).Last)
+		crash(killed, c)
+		c.start()
+		starved.Store(nil)
+		c.shows(0, "a", "new")
 	})
 }
 
