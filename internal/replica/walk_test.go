@@ -312,3 +312,24 @@ func TestASealedStartMustNotOutrankACopy(t *testing.T) {
 		require.Equal(t, outranks, w.broken != "")
 	}
 }
+
+// The original A and B's disk are the same in both runs, and C is silent in both. So no rule can let only the first go on.
+func TestInAPairAnOldDiskBesideACopyLooksLikeAReboot(t *testing.T) {
+	t.Parallel()
+	const a, b, c, spare = 1, 2, 3, 4
+	for _, copied := range []bool{false, true} {
+		w := newWalk(walkRules{copies: 3})
+		w.toggleVotes(w.writeWithout(c, spare), c)
+		require.Len(t, w.writeWithout(c, spare).members().allVoters(), 2)
+		original, disk := w.nodes[a], w.nodes[b].walkDisk
+		if copied {
+			w.start(a, original.walkDisk, nil, true)
+			w.settleWithout()
+			require.NotNil(t, w.writeWithout(c, spare))
+			w.nodes[a] = original
+		}
+		w.start(b, disk, nil, true)
+		wrote := w.writeWithout(c, spare) != nil
+		require.Equal(t, []bool{!copied, copied}, []bool{wrote && w.broken == "", w.broken != ""})
+	}
+}
