@@ -26,4 +26,7 @@ Several directories in one salvage make one file. At first a sounder copy was ta
 Now the file's description has the orders that the copy taken lacks. A new kind of frame would have no limit, but the fifth release could not read the file. It ignores the field, and demands a list instead.
 The description holds 1 MB, or some 9,000 orders. Beyond that the command says to salvage each directory by itself.
 
+A salvage of running nodes read only the furthest replica, so one bad block there lost orders that the others had. It now shares the directories' rule. It stops at the first undamaged copy, which has all the orders of those behind it, so a sound cluster is read once.
+Sharing the rule showed two faults in it. A later copy without a header did not count as later, so its lost orders went unreported. And such a copy gave way to *no* copy, since it could name the repos that it lacked.
+
 **The price.** The default loses apps' writes since the backup, and later changes on hosts that have died since. A salvaged repo whose state is lost no longer gets its revision from the log, so its host could serve an older one, as after any restore.

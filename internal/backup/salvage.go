@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -38,7 +40,7 @@ func (s *Source) registerSalvage() {
 }
 
 // Salvage is a whole backup of a cluster that has lost most of some shard's disks for good. It needs no leader, and
-// takes each shard from the surviving replica that has applied the most. One with no survivor is written empty.
+// takes each shard from the surviving replica that lacks least, with the orders of all. One with no survivor is written empty.
 // The last acknowledged writes may be missing. So may what [Info.Loss] tells of, and nothing else.
 func (s *Source) Salvage(ctx context.Context, w io.Writer) error {
 	furthest, err := s.cluster.FurthestReplicas(ctx)
@@ -76,30 +78,70 @@ func salvage(ctx context.Context, w io.Writer, info Info, log *slog.Logger, find
 // survivor is a replica, with what cannot be read of it.
 type survivor struct {
 	*shardbackup.Survey
-	applied   uint64         // may be 0 among equals
+	applied   uint64
 	behind    bool           // see [replica.Stopped]
 	others    []orders.Order // see [Info.Orders]
 	recovered cluster.Recovered
 	open      func(context.Context, shardbackup.Salvage) (io.ReadCloser, error)
 }
 
-// soundest returns the one of some replicas that loses least.
-func (s *Source) soundest(ctx context.Context, shard int, nodes []cluster.NodeID) (best survivor, err error) {
-	for _, node := range nodes {
-		found := s.survey.CallEach(ctx, []cluster.NodeID{node}, func(cluster.NodeID) int { return shard })[0]
-		next := survivor{Survey: found.Resp, recovered: s.cluster.Recovered(shard), open: func(ctx context.Context, plan shardbackup.Salvage) (io.ReadCloser, error) {
-			return s.salvage.OpenOn(ctx, node, shard, plan)
+// soundest looks at a shard's copies, the furthest first, until it finds an undamaged one. That has all the orders of the rest.
+func (s *Source) soundest(ctx context.Context, shard int, copies []cluster.Copy) (_ survivor, err error) {
+	var found []survivor
+	for _, c := range copies {
+		if len(found) == 0 && c.Applied < copies[0].Applied {
+			break // An earlier copy does not stand in for one that has only failed to answer.
+		}
+		answer := s.survey.CallEach(ctx, []cluster.NodeID{c.Node}, func(cluster.NodeID) int { return shard })[0]
+		if answer.Err != nil {
+			err = fmt.Errorf("node %v: %w; if that lasts, stop the nodes and salvage their directories with --data", c.Node, answer.Err)
+			continue
+		}
+		next := survivor{Survey: answer.Resp, applied: c.Applied, recovered: s.cluster.Recovered(shard), open: func(ctx context.Context, plan shardbackup.Salvage) (io.ReadCloser, error) {
+			return s.salvage.OpenOn(ctx, c.Node, shard, plan)
 		}}
-		if found.Err != nil {
-			err = fmt.Errorf("node %v: %w; if that lasts, stop the nodes and salvage their directories with --data", node, found.Err)
-		} else if next.grade() == (grade{}) {
-			return next, nil
-		} else if best.Survey == nil || soundestFirst(next.grade(), best.grade()) < 0 {
-			best = next
+		if found = append(found, next); next.grade() == (grade{applied: c.Applied}) {
+			break
 		}
 	}
-	if best.Survey != nil {
-		return best, nil
+	if len(found) == 0 && err != nil {
+		return survivor{}, err
 	}
-	return noSurvivor(shard), err
+	return soundestOf(ctx, shard, found)
+}
+
+// soundestOf returns the copy that loses least, with the orders of all.
+func soundestOf(ctx context.Context, shard int, found []survivor) (best survivor, err error) {
+	if len(found) == 0 {
+		return noSurvivor(shard), nil
+	}
+	latest := slices.MaxFunc(found, func(a, b survivor) int { return cmp.Compare(a.applied, b.applied) })
+	slices.SortStableFunc(found, func(a, b survivor) int { return soundestFirst(a.grade(), b.grade()) })
+	if best = found[0]; len(found) > 1 {
+		best.others, err = ordersBesideTheFirst(ctx, shard, found)
+	}
+	// A later copy without a header counts too: it may have had more orders.
+	best.behind = best.behind || best.applied < latest.applied || len(best.others) > 0
+	return best, err
+}
+
+// ordersBesideTheFirst returns those that the first copy lacks, as salvages of the others would have them.
+func ordersBesideTheFirst(ctx context.Context, shard int, copies []survivor) ([]orders.Order, error) {
+	sets := [2]orders.Set{{}, {}}
+	for i, s := range copies {
+		stream, err := s.open(ctx, shardbackup.Salvage{Survey: *s.Survey, Now: time.Now()})
+		if err != nil {
+			return nil, err
+		}
+		var list []orders.Order
+		dump, err := replica.ReadDump(stream, uint16(shard))
+		if err == nil {
+			list, err = ordersAmong(dump.Each, shard, s.applied < copies[0].applied)
+		}
+		if stream.Close(); err != nil {
+			return nil, err
+		}
+		sets[min(i, 1)].Add(list)
+	}
+	return sets[0].News(sets[1].Sorted()), nil
 }

@@ -7,14 +7,12 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
-	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/overlay"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -50,38 +48,8 @@ func SalvageDirs(ctx context.Context, w io.Writer, dirs []string, log *slog.Logg
 				found = append(found, s)
 			}
 		}
-		found = append(found, noSurvivor(shard))
-		latest := slices.MinFunc(found, func(a, b survivor) int { return latestFirst(a.grade(), b.grade()) })
-		slices.SortStableFunc(found, func(a, b survivor) int { return soundestFirst(a.grade(), b.grade()) })
-		best := found[0]
-		var err error
-		if len(found) > 2 {
-			best.others, err = ordersBesideTheFirst(ctx, shard, found)
-		}
-		best.behind = best.behind || best.applied < latest.applied || len(best.others) > 0
-		return best, err
+		return soundestOf(ctx, shard, found)
 	})
-}
-
-// ordersBesideTheFirst returns those that the first copy lacks, as salvages of the others would have them.
-func ordersBesideTheFirst(ctx context.Context, shard int, copies []survivor) ([]orders.Order, error) {
-	sets := [2]orders.Set{{}, {}}
-	for i, s := range copies {
-		stream, err := s.open(ctx, shardbackup.Salvage{Survey: *s.Survey, Now: time.Now()})
-		if err != nil {
-			return nil, err
-		}
-		var list []orders.Order
-		dump, err := replica.ReadDump(stream, uint16(shard))
-		if err == nil {
-			list, err = ordersAmong(dump.Each, shard, s.applied < copies[0].applied)
-		}
-		if stream.Close(); err != nil {
-			return nil, err
-		}
-		sets[min(i, 1)].Add(list)
-	}
-	return sets[0].News(sets[1].Sorted()), nil
 }
 
 // disk is a stopped node's directory.

@@ -183,29 +183,34 @@ func (c *Cluster) ListTaken(ctx context.Context) error {
 // ErrNoCopy means that a shard is on no node that answers.
 var ErrNoCopy = errors.New("no node that is up has a copy")
 
-// FurthestReplicas returns, for each shard, the nodes that have applied the most of it, also with ErrNoCopy. It needs no leader.
-func (c *Cluster) FurthestReplicas(ctx context.Context) ([][]NodeID, error) {
+// Copy is a node's replica of a shard, and the last entry that it has applied.
+type Copy struct {
+	Node    NodeID
+	Applied uint64
+}
+
+// FurthestReplicas returns each shard's copies on the nodes that answer, the furthest first, also with ErrNoCopy. It needs no leader.
+func (c *Cluster) FurthestReplicas(ctx context.Context) ([][]Copy, error) {
 	if err := c.await(ctx); err != nil {
 		return nil, err
 	}
 	p := c.survey(ctx, c.view.Load().layout, noBriefing)
-	best, applied := make([][]NodeID, p.Shards), make([]uint64, p.Shards)
+	copies := make([][]Copy, p.Shards)
 	ids := slices.Collect(maps.Keys(p.reports))
 	for i, result := range c.own.replicas.CallEach(ctx, ids, func(NodeID) struct{} { return struct{}{} }) {
 		for _, s := range result.Resp {
-			switch {
-			case int(s.Group) >= p.Shards || s.Installing:
-			case s.Applied > applied[s.Group]:
-				best[s.Group], applied[s.Group] = []NodeID{ids[i]}, s.Applied
-			case s.Applied == applied[s.Group]:
-				best[s.Group] = append(best[s.Group], ids[i])
+			if int(s.Group) < p.Shards && !s.Installing && s.Applied > 0 {
+				copies[s.Group] = append(copies[s.Group], Copy{ids[i], s.Applied})
 			}
 		}
 	}
-	if shard := slices.Index(applied, 0); shard >= 0 {
-		return best, fmt.Errorf("%w of shard %d", ErrNoCopy, shard)
+	for _, list := range copies {
+		slices.SortFunc(list, func(a, b Copy) int { return cmp.Compare(b.Applied, a.Applied) })
 	}
-	return best, nil
+	if shard := slices.IndexFunc(copies, func(list []Copy) bool { return list == nil }); shard >= 0 {
+		return copies, fmt.Errorf("%w of shard %d", ErrNoCopy, shard)
+	}
+	return copies, nil
 }
 
 // Rewound is zero for data that was never restored, and otherwise higher
