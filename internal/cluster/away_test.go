@@ -19,7 +19,6 @@ import (
 
 // withOneAway kills the last of three nodes and waits until it is taken for dead, and has no vote. From then on no shard may be led by its only voter.
 func withOneAway(t *testing.T, before func(*store)) *store {
-	t.Parallel()
 	var member [4]atomic.Pointer[cluster.Cluster]
 	s := startStore(t, clustertest.Options{
 		Nodes:    3,
@@ -44,35 +43,39 @@ func withOneAway(t *testing.T, before func(*store)) *store {
 }
 
 func TestARestartWhileANodeIsAwayNeedsNoTrust(t *testing.T) {
-	var rollBack func()
-	s := withOneAway(t, func(s *store) {
-		old := s.Nodes[1].CopyDisk()
-		rollBack = func() { s.Nodes[1].FS = old }
-	})
-	s.Nodes[0].CutPower()
-	s.Nodes[0].Start()
-	s.write(0, 10)
-	s.Nodes[1].Kill()
-	rollBack()
-	s.Nodes[1].Start()
-	s.write(1, 10)
-	s.requireAll(0, 1)
+	inVirtualTime(t, func(t *testing.T) {
+		var rollBack func()
+		s := withOneAway(t, func(s *store) {
+			old := s.Nodes[1].CopyDisk()
+			rollBack = func() { s.Nodes[1].FS = old }
+		})
+		s.Nodes[0].CutPower()
+		s.Nodes[0].Start()
+		s.write(0, 10)
+		s.Nodes[1].Kill()
+		rollBack()
+		s.Nodes[1].Start()
+		s.write(1, 10)
+		s.requireAll(0, 1)
 
-	s.Nodes[2].Start()
-	s.awaitNil("its votes to be back", s.Nodes[2].Ready)
-	s.Nodes[0].Wipe()
-	s.write(2, 10)
-	s.requireAll(1, 2)
+		s.Nodes[2].Start()
+		s.awaitNil("its votes to be back", s.Nodes[2].Ready)
+		s.Nodes[0].Wipe()
+		s.write(2, 10)
+		s.requireAll(1, 2)
+	})
 }
 
 func TestADiskThatIsLostWhileANodeIsAwayIsReplacedBeforeAnyWrite(t *testing.T) {
-	s := withOneAway(t, func(*store) {})
-	s.Nodes[1].Wipe()
-	s.Nodes[1].Start()
-	s.write(0, 10)
-	s.Nodes[2].Start()
-	require.Len(t, s.AwaitBalance().Nodes, 3)
-	s.requireAll(0, 1, 2)
+	inVirtualTime(t, func(t *testing.T) {
+		s := withOneAway(t, func(*store) {})
+		s.Nodes[1].Wipe()
+		s.Nodes[1].Start()
+		s.write(0, 10)
+		s.Nodes[2].Start()
+		require.Len(t, s.AwaitBalance().Nodes, 3)
+		s.requireAll(0, 1, 2)
+	})
 }
 
 func TestEachCureEndsTheWaitOfAPair(t *testing.T) {
@@ -82,7 +85,7 @@ func TestEachCureEndsTheWaitOfAPair(t *testing.T) {
 		"start an empty node at its address": func(s *store) { s.Nodes[1].Wipe(); s.Nodes[1].Start() },
 		"run `atmirror cluster recover`":     func(s *store) { s.recover(s.Nodes[1].Addr) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		runInVirtualTime(t, name, func(t *testing.T) {
 			s := withOneAway(t, func(*store) {})
 			s.Nodes[1].Kill()
 			s.Nodes[2].Start()
@@ -112,44 +115,46 @@ func (s *store) recover(lost ...string) {
 
 // clone-1, once a pair has formed. If the copy took over, the other voter's old disk would go on with the original.
 func TestACopyAtAnotherAddressDoesNotTakeOverInAPair(t *testing.T) {
-	s := withOneAway(t, func(*store) {})
-	original, copied := s.Nodes[0], s.Add()
-	s.Isolate(original)
-	copied.FS = original.CopyDisk()
-	copied.Start()
-	s.Await("it to wait", func(cluster.Status) bool {
-		return strings.HasSuffix(fmt.Sprint(copied.Ready()), "do not vote until they hear from "+s.Nodes[2].Addr)
+	inVirtualTime(t, func(t *testing.T) {
+		s := withOneAway(t, func(*store) {})
+		original, copied := s.Nodes[0], s.Add()
+		s.Isolate(original)
+		copied.FS = original.CopyDisk()
+		copied.Start()
+		s.Await("it to wait", func(cluster.Status) bool {
+			return strings.HasSuffix(fmt.Sprint(copied.Ready()), "do not vote until they hear from "+s.Nodes[2].Addr)
+		})
+		require.Error(t, s.putInTime(1))
 	})
-	require.Error(t, s.putInTime(1))
 }
 
 func TestTheLastZoneAndOneThatReturnsOutliveTheThird(t *testing.T) {
-	t.Parallel()
-	s := startStore(t, clustertest.Options{Nodes: 5, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
-		cfg.Tick, cfg.Zone = 25*time.Millisecond, string("aabbc"[n.Index])
-	}})
-	s.Nodes[0].Kill()
-	s.Nodes[1].Kill()
-	for _, n := range s.Nodes[2:4] {
-		s.awaitSealNaming(n, 2)
-		n.Stop()
-		n.Start()
-		s.awaitNil("it to be ready", n.Ready)
-	}
-	s.write(4, 10)
-	s.Nodes[2].Wipe()
-	s.Nodes[3].Wipe()
-	s.StartAll()
-	s.AwaitBalance()
-	s.requireAll(0, 2, 4)
+	inVirtualTime(t, func(t *testing.T) {
+		s := startStore(t, clustertest.Options{Nodes: 5, Configure: func(n *clustertest.Node, cfg *cluster.Config) {
+			cfg.Tick, cfg.Zone = 25*time.Millisecond, string("aabbc"[n.Index])
+		}})
+		s.Nodes[0].Kill()
+		s.Nodes[1].Kill()
+		for _, n := range s.Nodes[2:4] {
+			s.awaitSealNaming(n, 2)
+			n.Stop()
+			n.Start()
+			s.awaitNil("it to be ready", n.Ready)
+		}
+		s.write(4, 10)
+		s.Nodes[2].Wipe()
+		s.Nodes[3].Wipe()
+		s.StartAll()
+		s.AwaitBalance()
+		s.requireAll(0, 2, 4)
+	})
 }
 
 // Unless they have kept their seals, the two that return cannot show that they have not forgotten writes which they shared only with the lost disk.
 func TestFiveCopiesLoseADiskWhileTwoAreDown(t *testing.T) {
 	t.Parallel()
 	for _, powerCut := range []bool{false, true} {
-		t.Run(fmt.Sprint("power cut: ", powerCut), func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, fmt.Sprint("power cut: ", powerCut), func(t *testing.T) {
 			s := startStore(t, clustertest.Options{Nodes: 5, Shards: 2, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Replicas = 5 }})
 			for _, n := range s.Nodes[3:] {
 				if n.Kill(); powerCut {
@@ -173,46 +178,49 @@ func TestFiveCopiesLoseADiskWhileTwoAreDown(t *testing.T) {
 }
 
 func TestADiskThatComesBackAfterAStartWithoutItTakesItsPlaceAgain(t *testing.T) {
-	s := withOneAway(t, func(*store) {})
-	n := s.Nodes[1]
-	other := n.FS
-	n.Wipe()
-	for range 3 {
-		n.Start()
-		s.write(0, 10)
-		s.awaitNil("it to vote", n.Ready)
-		n.Stop()
-		n.FS, other = other, n.FS
-	}
-	s.StartAll()
-	require.Len(t, s.AwaitBalance().Nodes, 3)
-	s.requireAll(0, 1, 2)
+	inVirtualTime(t, func(t *testing.T) {
+		s := withOneAway(t, func(*store) {})
+		n := s.Nodes[1]
+		other := n.FS
+		n.Wipe()
+		for range 3 {
+			n.Start()
+			s.write(0, 10)
+			s.awaitNil("it to vote", n.Ready)
+			n.Stop()
+			n.FS, other = other, n.FS
+		}
+		s.StartAll()
+		require.Len(t, s.AwaitBalance().Nodes, 3)
+		s.requireAll(0, 1, 2)
+	})
 }
 
 func TestTheSidesOfAPartitionCannotRemoveEachOther(t *testing.T) {
-	t.Parallel()
-	s := startStore(t, clustertest.Options{Nodes: 2, Shards: 1, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Tick = 25 * time.Millisecond }})
-	s.Add()
-	s.Add()
-	for i, n := range s.Nodes { // Each side has a member and a new machine.
-		s.Sever(n, s.Nodes[(i+1)%4], s.Nodes[(i+3)%4])
-	}
-	ctx, cancel := context.WithTimeout(s.Context(), 20*time.Second)
-	defer cancel()
-	for _, err := range syncx.Together(s.Nodes, func(n *clustertest.Node) error {
-		if n.Index >= 2 {
-			return n.TryStart(ctx)
+	inVirtualTime(t, func(t *testing.T) {
+		s := startStore(t, clustertest.Options{Nodes: 2, Shards: 1, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Tick = 25 * time.Millisecond }})
+		s.Add()
+		s.Add()
+		for i, n := range s.Nodes { // Each side has a member and a new machine.
+			s.Sever(n, s.Nodes[(i+1)%4], s.Nodes[(i+3)%4])
 		}
-		return n.Remove(ctx, s.Nodes[1-n.Index].Addr)
-	}) {
-		require.Error(t, err)
-	}
-	for _, n := range s.Nodes[:2] {
-		meta, _ := n.Replicas().Status(replica.MetaGroup)
-		require.Equal(t, []uint64{uint64(s.Nodes[1-n.Index].Node())}, meta.Partners)
-	}
-	s.awaitProblem("switch it off for good and run `atmirror cluster recover`")
-	s.Heal()
-	s.write(0, 10)
-	s.requireAll(0, 1)
+		ctx, cancel := context.WithTimeout(s.Context(), 20*time.Second)
+		defer cancel()
+		for _, err := range syncx.Together(s.Nodes, func(n *clustertest.Node) error {
+			if n.Index >= 2 {
+				return n.TryStart(ctx)
+			}
+			return n.Remove(ctx, s.Nodes[1-n.Index].Addr)
+		}) {
+			require.Error(t, err)
+		}
+		for _, n := range s.Nodes[:2] {
+			meta, _ := n.Replicas().Status(replica.MetaGroup)
+			require.Equal(t, []uint64{uint64(s.Nodes[1-n.Index].Node())}, meta.Partners)
+		}
+		s.awaitProblem("switch it off for good and run `atmirror cluster recover`")
+		s.Heal()
+		s.write(0, 10)
+		s.requireAll(0, 1)
+	})
 }

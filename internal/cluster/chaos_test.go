@@ -23,8 +23,7 @@ var (
 func TestNoWriteIsLostWhateverHappensToMembers(t *testing.T) {
 	t.Parallel()
 	for seed := *chaosFirst; seed < *chaosFirst+*chaosSeeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 0))
 			s := startStore(t, clustertest.Options{Nodes: 3 + rng.IntN(2), Shards: 6})
 			oldDisks := map[int]*memdisk.Disk{}

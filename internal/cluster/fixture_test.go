@@ -1,18 +1,20 @@
 package cluster_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
-	"flag"
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
-	"strconv"
+	"os/exec"
+	"regexp"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,13 +28,32 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica"
 )
 
-// TestMain runs two tests a core, since they mostly wait for timers. With many more, their
-// nodes starve each other until none can tell a live peer from a dead one.
-func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", strconv.Itoa(min(8, 2*runtime.GOMAXPROCS(0)))); err != nil {
-		panic(err)
+// bubbleEnv is set in a process that was started for one test.
+const bubbleEnv = "ATMIRROR_TEST_BUBBLE"
+
+// inVirtualTime runs a test on a clock that stands still while any node has work, so busy cores make no node late.
+// The test gets a process to itself: a channel in one of Pebble's pools must not pass from one bubble to another.
+func inVirtualTime(t *testing.T, test func(*testing.T)) {
+	if os.Getenv(bubbleEnv) == "" {
+		t.Parallel()
+		only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=8m", "-test.run="+only)
+		child.Env = append(os.Environ(), bubbleEnv+"=1", "GOMAXPROCS=2", "GOGC=300", "GORACE=atexit_sleep_ms=0")
+		out, err := child.CombinedOutput()
+		t.Logf("%s", out)
+		require.NoError(t, err)
+		require.True(t, bytes.Contains(out, []byte(": "+t.Name()+" (")), "the test did not run")
+		return
 	}
-	os.Exit(m.Run())
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(5 * time.Minute) })                   // Whatever outlasts this was leaked, and the bubble reports it.
+		time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))) // A bubble begins in 2000.
+		test(t)
+	})
+}
+
+func runInVirtualTime(t *testing.T, name string, test func(*testing.T)) {
+	t.Run(name, func(t *testing.T) { inVirtualTime(t, test) })
 }
 
 // store is a replicated set of keys, the smallest real user of a cluster.

@@ -24,37 +24,40 @@ func (s *store) putInTime(node int) error {
 }
 
 func TestALoneNodeServesWhileItsFuturePeersAreAbsent(t *testing.T) {
-	t.Parallel()
-	s := startStore(t, clustertest.Options{Shards: 1})
-	s.Add()
-	s.Add()
-	s.ListAll()
-	s.Nodes[0].Stop()
-	s.Nodes[0].Start()
-	err := s.putInTime(0)
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+	inVirtualTime(t, func(t *testing.T) {
+		s := startStore(t, clustertest.Options{Shards: 1})
+		s.Add()
+		s.Add()
+		s.ListAll()
+		s.Nodes[0].Stop()
+		s.Nodes[0].Start()
+		err := s.putInTime(0)
+		testenv.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+	})
 }
 
 func TestARemovedMachineCannotJoinFromAnotherAddress(t *testing.T) {
-	t.Parallel()
-	s := startStore(t, clustertest.Options{Nodes: 4, Shards: 1})
-	s.Nodes[3].Kill()
-	require.NoError(t, s.Nodes[0].Remove(s.Context(), s.Nodes[3].Addr))
-	err := s.Add().TryStart(s.Context()) // It has kept nothing but the secret.
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
+	inVirtualTime(t, func(t *testing.T) {
+		s := startStore(t, clustertest.Options{Nodes: 4, Shards: 1})
+		s.Nodes[3].Kill()
+		require.NoError(t, s.Nodes[0].Remove(s.Context(), s.Nodes[3].Addr))
+		err := s.Add().TryStart(s.Context()) // It has kept nothing but the secret.
+		testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
+	})
 }
 
 func TestNodesThatARecoveryGaveUpConfirmNoWrite(t *testing.T) {
-	t.Parallel()
-	s := startStore(t, clustertest.Options{Nodes: 3, Shards: 1})
-	s.write(0, 10)
-	s.Isolate(s.Nodes[0])
-	s.Await("the shard to stop", func(status cluster.Status) bool {
-		return status.Controller == "" && !slices.ContainsFunc(status.Shards, func(s cluster.ShardStatus) bool { return s.Leader != "" })
+	inVirtualTime(t, func(t *testing.T) {
+		s := startStore(t, clustertest.Options{Nodes: 3, Shards: 1})
+		s.write(0, 10)
+		s.Isolate(s.Nodes[0])
+		s.Await("the shard to stop", func(status cluster.Status) bool {
+			return status.Controller == "" && !slices.ContainsFunc(status.Shards, func(s cluster.ShardStatus) bool { return s.Leader != "" })
+		})
+		plan, err := s.Nodes[0].PlanRecovery(s.Context(), []string{s.Nodes[1].Addr, s.Nodes[2].Addr})
+		require.NoError(t, err)
+		require.NoError(t, s.Nodes[0].BeginRecovery(s.Context(), plan))
+		err = s.put(s.Context(), 1)
+		testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
 	})
-	plan, err := s.Nodes[0].PlanRecovery(s.Context(), []string{s.Nodes[1].Addr, s.Nodes[2].Addr})
-	require.NoError(t, err)
-	require.NoError(t, s.Nodes[0].BeginRecovery(s.Context(), plan))
-	err = s.put(s.Context(), 1)
-	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
 }

@@ -47,8 +47,7 @@ func TestARestoreEndsWhenADiskIsReplaced(t *testing.T) {
 		"with the only copy of a shard":   {replicas: 1, disks: 1, loaded: true, lost: "shard"},
 		"with most of the members":        {replicas: 3, disks: 2, lost: "the membership group"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runInVirtualTime(t, name, func(t *testing.T) {
 			file := &lastByteHook{file: bytes.NewReader(saved.Bytes()), hook: func() {}}
 			from, err := backup.BeginRestore(file)
 			require.NoError(t, err)

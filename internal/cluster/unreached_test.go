@@ -12,11 +12,12 @@ import (
 
 // Else the controller's death, even days later, would make the node fail its probe and drop its clients.
 func TestANodeThatIsReachedAgainForgetsThatItWasNot(t *testing.T) {
-	t.Parallel()
-	node := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 2}).Nodes[0]
-	node.NoteUnreached()
-	noted := time.Now()
-	require.Eventually(t, func() bool { return node.BriefedSince(noted) }, testenv.Patience, 20*time.Millisecond)
-	node.MissController()
-	require.NotContains(t, node.Fitness().Unfit, "peer port")
+	inVirtualTime(t, func(t *testing.T) {
+		node := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 2}).Nodes[0]
+		node.NoteUnreached()
+		noted := time.Now()
+		require.Eventually(t, func() bool { return node.BriefedSince(noted) }, testenv.Patience, 20*time.Millisecond)
+		node.MissController()
+		require.NotContains(t, node.Fitness().Unfit, "peer port")
+	})
 }

@@ -1,5 +1,5 @@
-// Package clustertest runs clusters inside a test's process, on real loopback
-// sockets and in-memory disks.
+// Package clustertest runs clusters inside a test's process, with sockets and disks in memory,
+// so that they can run in virtual time. A benchmark gets real sockets.
 package clustertest
 
 import (
@@ -16,7 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/memdisk"
+	"github.com/larkfeed/atmirror/internal/memnet"
 )
 
 // Patience bounds every wait. It is there to end a hung test, not to time one.
@@ -71,12 +73,14 @@ func Start(t testing.TB, opts Options) *Net {
 func New(t testing.TB, opts Options) *Net {
 	t.Helper()
 	n := &Net{t: t, opts: opts}
-	n.changed = sync.NewCond(&n.mu)
+	n.changed, n.sockets = sync.NewCond(&n.mu), memnet.New(memnet.Config{Delay: time.Millisecond}).Process(0)
+	if _, timed := t.(*testing.B); timed {
+		n.sockets = machine.TCP
+	}
 	for range max(opts.Nodes, 1) {
 		n.join = append(n.join, n.Add().Addr)
 	}
 	t.Cleanup(func() {
-		// Another test may get a port as soon as it is closed, so no node may still call it.
 		n.each(func(node *Node) error { node.Kill(); return nil })
 		n.each(func(node *Node) error { return node.port.socket.Close() })
 	})
@@ -86,7 +90,7 @@ func New(t testing.TB, opts Options) *Net {
 // Add makes one more machine, whose join list is that of the first ones. It does not start it.
 func (n *Net) Add() *Node {
 	n.t.Helper()
-	p, err := newPort()
+	p, err := newPort(n.sockets)
 	if err != nil {
 		n.t.Fatal(err)
 	}
@@ -201,6 +205,7 @@ func (node *Node) TryStart(ctx context.Context) (err error) {
 	}
 	cfg := cluster.Config{
 		Dir: "/data", FS: node.FS, SealFS: node.Memory, DB: node.DB, Shards: cmp.Or(n.opts.Shards, 4), FitnessSlack: Patience,
+		Uptime: func() cluster.Uptime { return cluster.Uptime{Boot: "simulated", For: time.Since(time.Unix(0, 0))} },
 		Logger: slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", node.Index),
 	}
 	if len(n.Nodes) > 1 {

@@ -5,11 +5,15 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/machine"
 )
 
 // wires can silence the connections to and from a node, as a pause or a
 // partition does: nothing arrives and nothing fails.
 type wires struct {
+	sockets machine.Network
+
 	mu      sync.Mutex
 	changed *sync.Cond
 	cut     map[string]bool    // by address
@@ -53,7 +57,7 @@ func (w *wires) change(fn func()) {
 }
 
 func (w *wires) dial(ctx context.Context, from, to string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", to)
+	conn, err := w.sockets.Dial(ctx, new(net.Dialer), to)
 	if err != nil {
 		return nil, err
 	}
@@ -107,8 +111,8 @@ func (c *wire) SetWriteDeadline(t time.Time) error {
 	return nil
 }
 
-// port keeps a node's address across its restarts, so that no other process can
-// take it. While the node is down, connections are closed at once.
+// port keeps a node's address across its restarts.
+// While the node is down, connections are closed at once.
 type port struct {
 	socket net.Listener
 
@@ -116,8 +120,8 @@ type port struct {
 	current *listener
 }
 
-func newPort() (*port, error) {
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
+func newPort(sockets machine.Network) (*port, error) {
+	socket, err := sockets.Listen("127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
