@@ -17,3 +17,18 @@ Half of that "best" was more than they could apply, so they never caught up. It 
 
 Commits were once 12 s late when one relay's socket had been silent for half a minute and the other relay went down. One silent connection does not do that on 886c3343: it is replaced after 3 s, and lag stayed under 0.3 s.
 It does when the relay's new connections are silent too, for 23 s. The wait before each next try doubles, the second relay's fall does not cut it short, and commits were 12.5 s late.
+
+**Fix.** A connection that has not repeated the frame at the cursor has shown nothing. On a relay that has been busy it is now replaced every 3 s, which is how often one that is down is tried. The wait still doubles on a relay that answers and is only quiet.
+Cutting the wait short when another relay fails was not built: it would miss a first relay that recovers after the second has gone.
+
+## What no longer reacts to a backlog
+
+| Before | Now |
+|---|---|
+| A node borrowed the stream once its connection had been down or silent while a peer's was not. A starved reader that the relay had dropped looked just like that. | A new connection must first fail to bring, within a second, the frame that the peer has just had. |
+| A change of source dropped the ring, unless a shard's read won a race with the cancellation. It mostly did, so the new test passes on the old code too. | Each shard empties its part first. |
+| A reader that fell behind offered its job to any node whose trial was faster. | Not while its own shards are behind. |
+| Timeouts on the stream ran on timers, which jump Go's run queue, while the reader waited in it. | They yield first, and start again after the process was stopped. |
+| A host's stream opened when its commits stopped or came late, unless the *owner's* shards were slow. | Nodes say in their reports that they are behind, and a stop of the process counts as that. |
+
+[Fitness](fitness.md#busy-is-not-broken) and [the planner](relief.md#replaced-leads-leave-a-node-that-is-behind) have the rest.

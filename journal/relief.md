@@ -22,3 +22,18 @@ and a node keeps its last lead. The shard is not chosen by its work, so some mov
 Without it, the last 40,000 repos of such a load took two minutes more, while most nodes idled.
 **There is no pair of runs on the same machines with and without it,** so its gain is not measured. Leads can only go to the four nodes that share
 a node's shards, and a follower's work does not move at all.
+
+## Replaced: leads leave a node that is behind
+
+Three parts moved leads, each by its own rule: fitness, relief and balance. Full cores were also a poor sign, since a backfill fills them on purpose, and each move broke off its downloads.
+Relief is deleted, with its two tables. The one planner now knows each node's backlog:
+
+- While any node is over a second behind, the whole cluster makes one optional move a second, to a node that keeps up and has a fifth of its cores free.
+- A node that is 3 s behind loses leads that way, down to its last. It gets none back until it has been calm for a minute.
+- The shard with the lowest Raft term moves first. With the lowest number first, a shard that holds up any node moved 18 times in ten minutes of the model; now at most twice.
+
+Deleting it with no successor was the first plan. Arithmetic spoke against that: 16 shards on three nodes are 6, 5 and 5. After a stop of 30 s at half the best rate, two nodes catch up in 27 s and the third in 39,
+and for those last 12 s the cluster applies 65% of its best. A slow node also needs some way out, now that lateness is no flaw.
+
+**What is given up.** Leads no longer follow spare cores during a load that makes no commit late. That gain was never measured.
+**Not built:** a handoff that first lets the shard's open downloads end.
