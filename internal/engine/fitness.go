@@ -83,6 +83,7 @@ func (n *Node) watchWork() {
 		n.wg.Go(func() { reach.Run(n.ctx) })
 	}
 	var oldest map[*shard.Leader]time.Time
+	var commits int64
 	for movedAt, timelyAt := time.Now(), time.Now(); syncx.Sleep(n.ctx, workPoll); {
 		var ages []time.Duration
 		before, lagging := oldest, false
@@ -92,6 +93,9 @@ func (n *Node) watchWork() {
 			if oldest[l], ages = l.Oldest(), append(ages, l.OwnDelay()); !before[l].IsZero() && !before[l].Equal(oldest[l]) {
 				movedAt, lagging = time.Now(), lagging || l.OwnDelay() > lateAge
 			}
+		}
+		if now := n.env.Stats.Commits.Load(); now != commits { // Many events may have come at the same moment.
+			commits, movedAt = now, time.Now()
 		}
 		age := fitness.Median(ages)
 		standstill := min(age, time.Since(movedAt))

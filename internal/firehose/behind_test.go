@@ -30,3 +30,19 @@ func TestABusyRelayWhoseConnectionsAreSilentIsTriedAsOftenAsOneThatIsDown(t *tes
 	}
 	require.False(t, p.tooQuiet(30*time.Second, &tracker{echoed: true}), "it is only quiet")
 }
+
+func TestOnlyANewConnectionShowsWhetherARelayIsInReach(t *testing.T) {
+	r := newRelay(t)
+	r.emit(10)
+	router := newFleet(t, never, r).nodes[0]
+	r.do(func() {
+		for c := range r.conns {
+			c.mute = true
+		}
+		r.add(10)
+	})
+	require.True(t, router.Reaches(t.Context(), 20, patience))
+	require.False(t, router.Reaches(t.Context(), 21, 50*ms), "it lacks what a peer has had")
+	r.do(func() { r.down = true })
+	require.False(t, router.Reaches(t.Context(), 20, patience))
+}

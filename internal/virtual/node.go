@@ -43,6 +43,8 @@ type node struct {
 	reconnect   func()        // set while the machine is off the network
 	life        atomic.Pointer[life]
 
+	configure func(*atmirror.Config) // if set, has the last word at each start
+
 	mends      []func() // of HalfBreak
 	diskMended atomic.Pointer[chan struct{}]
 }
@@ -84,6 +86,9 @@ func (n *node) Start(env ...string) error {
 	l := &life{sockets: n.cluster.net.Process(n.index), stop: stop, stopped: make(chan error, 1)}
 	cfg, m := n.cluster.config(n.index), n.cluster.plan.Machines
 	cfg.Logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: &l.level}))
+	if n.configure != nil {
+		n.configure(&cfg)
+	}
 	skew := m.Skew.D() * time.Duration(n.rand.IntN(3)-1)
 	on := machine.Machine{
 		FS: errorfs.Wrap(n.disk, l.watchDisk(n.awaitSync)), Net: l.sockets, Memory: n.memory,
