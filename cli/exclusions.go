@@ -12,7 +12,6 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
-	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
@@ -45,10 +44,8 @@ func (c *client) exclusionPages(ctx context.Context, path string) (all query.Exc
 		if err != nil {
 			return all, err
 		}
-		for i, list := range listsOf(&all) {
-			*list.names = append(*list.names, *listsOf(&page.Exclusions)[i].names...)
-		}
-		all.Orders, cursor = append(all.Orders, page.Orders...), page.Cursor
+		all.Add(append(page.Lines(orders.Unplaced), page.Orders...)...)
+		cursor = page.Cursor
 	}
 	return all, nil
 }
@@ -72,7 +69,7 @@ func (c *exclusionsExportCmd) Run(ctx context.Context, out io.Writer) error {
 	}
 	placed, err := c.exclusionPages(ctx, ordersPath)
 	if err == nil {
-		_, err = io.WriteString(out, exportedText(orders.SetOf(orders.List(all).Lines(orders.Earliest), placed.Orders)))
+		_, err = io.WriteString(out, exportedText(orders.SetOf(all.Lines(orders.Earliest), placed.Orders)))
 	}
 	return err
 }
@@ -103,15 +100,20 @@ func (c *exclusionsImportCmd) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return usageError{err}
 	}
-	excluded := orders.List(all).OnlyExclusions()
-	if len(excluded.Orders) > 0 || query.Exclusions(excluded).Len() > trackChunk {
+	excluded := all.OnlyExclusions()
+	if len(excluded.Orders) > 0 || excluded.Len() > trackChunk {
 		if err := c.checkUnplaced(ctx, excluded.Lines(orders.Unplaced)); err != nil {
 			return err
 		}
 	}
 	var unsaved error
-	outdated := 0
-	for _, part := range partsOf(query.Exclusions(excluded)) {
+	outdated, atOnce := 0, trackChunk
+	if len(excluded.Orders) > 0 { // Dated lines are longer.
+		atOnce /= 4
+	}
+	for lines := range slices.Chunk(excluded.All(), atOnce) {
+		var part orders.List
+		part.Add(lines...)
 		var reply server.Imported
 		if err := c.await(ctx, http.MethodPost, "/v1/exclusions", part, &reply); errors.As(err, new(notBackedUp)) {
 			unsaved = err
@@ -146,33 +148,4 @@ func (c *client) checkUnplaced(ctx context.Context, lines []orders.Order) (err e
 		return err
 	}
 	return orders.SetOf(known.Orders).Check(lines)
-}
-
-// partsOf splits a list into requests.
-func partsOf(all query.Exclusions) (parts []query.Exclusions) {
-	for chunk := range slices.Chunk(all.Orders, trackChunk/4) {
-		parts = append(parts, query.Exclusions{Orders: chunk})
-	}
-	room := 0
-	for i, list := range listsOf(&all) {
-		for _, name := range *list.names {
-			if room == 0 {
-				parts, room = append(parts, query.Exclusions{}), trackChunk
-			}
-			names := listsOf(&parts[len(parts)-1])[i].names
-			*names, room = append(*names, name), room-1
-		}
-	}
-	return parts
-}
-
-// exclusionList is one of the lists, and the word that starts its lines.
-type exclusionList struct {
-	status string
-	hosts  bool
-	names  *[]string
-}
-
-func listsOf(e *query.Exclusions) []exclusionList {
-	return []exclusionList{{actor.Erased, false, &e.Erased}, {actor.Untracked, false, &e.Untracked}, {actor.Blocked, false, &e.Blocked}, {actor.Blocked, true, &e.BlockedHosts}}
 }

@@ -45,13 +45,11 @@ func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
 		"erased," + alice + ",see https://tickets.example/12\nblocked,did:web:b.example,\"two\r\nlines, \"\"quoted\"\"\"\nblocked,https://pds.example,a 5\" disk",
 		"Ticket;Asked by;DID or host;Status\nno. #1;did:web:c.example;" + alice + ";erased\n2;\"Smith, J.;\nlegal\";did:web:b.example;blocked\n3;https://c.example;https://pds.example;Blocked\n",
 		"status,name\rerased," + alice + "\r\"# more\",,\rstatus,name\r# \"\rblocked,did:web:b.example\rhttps://pds.example blocked",
-		"status,did,host,note\nerased," + alice + ",pds.example,\"open,GH#1\nblocked,did:web:b.example,,\"5\" disk,GH#2\nblocked,,https://pds.example,see a.example",
-		"status,did,host,added by,evidence\nerased," + alice + "\nblocked,did:web:b.example\nblocked,,https://pds.example,jane.smith,report.pdf",
 		"status,name,who # like erased," + alice + "\nerased," + alice + "\nblocked,did:web:b.example\nblocked,https://pds.example,jane.smith",
-		"why,ticket,name,status\nstatus unclear,case #1," + alice + ",erased\n,,did:web:b.example,blocked\n,,https://pds.example,blocked",
 		"status,did,host\nerased," + alice + "\nblocked,did:web:b.example\nblocked,https://pds.example,# where did:web:c.example was",
-		"status,note,ticket,did\nerased,\"open,GH#1," + alice + "\nblocked,,GH#2,did:web:b.example\nblocked,\"so\" and so,GH#3,https://pds.example\n",
-		"Name,DID,Host,Status,Note\nalice.example," + alice + ",,erased,\"wants to be\nerased soon, see\nhttps://tickets.example/1\"\nB,did:web:b.example,,blocked\n,,https://pds.example,blocked",
+		"why,ticket,name,status\nstatus unclear,case #1," + alice + ",erased\n,,did:web:b.example,blocked\n,,https://pds.example,blocked",
+		"status,asked by,reporter,did,note\nerased,\"Smith, J.\",did:web:c.example," + alice + ",says \"urgent\"\nblocked,,,did:web:b.example\nblocked,,,https://pds.example",
+		"Name,DID,Status,Note\nalice.example," + alice + ",erased,\"wants to be\nerased soon, see\nhttps://tickets.example/1\"\nB,did:web:b.example,blocked\n,https://pds.example,blocked",
 	} {
 		got, err := readExclusions(listFile(t, text))
 		require.NoError(t, err)
@@ -65,15 +63,15 @@ func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
 		"erased," + alice[:20]:                   "is mistyped",
 		"erased,alice.example,status unknown":    "line 1: \"alice.example\" is a handle",
 		"erase,alice.example,status unknown":     "line 1: \"erase\" is not",
-		"erased," + alice + ",\"a\nb\"\nalice,,status":               "line 3: ",
-		"erased," + alice + ",\"open\nerased,alice.example\n":        "line 2: \"alice.example\" is a handle",
-		"erased," + alice + ",\"a\nerased,did:web:b.example,b\"":     "line 1: a quotation mark is left open",
-		"ticket,status,did\n#1,erased," + alice:                      "line 2: this may be a comment",
-		"status,did,host\nblocked," + alice + ",https://pds.example": "is not a status and one name",
-		"blocked,https://a.example,https://b.example":                "is not a status and one name",
-		"erased,https://pds.example":                                 "is not a did:plc",
-		"blocked,pds.example":                                        "with its https://",
-		"blocked,https://pds.example/about":                          "only a scheme, a name and a port",
+		"erased," + alice + ",\"a\nb\"\nalice,,status":           "line 3: ",
+		"erased," + alice + ",\"open\nerased,alice.example\n":    "line 1: a quotation mark is left open",
+		"erased," + alice + ",\"a\nerased,did:web:b.example,b\"": "line 1: a quotation mark is left open",
+		"ticket,status,did\n#1,erased," + alice:                  "line 2: this may be a comment",
+		"status,did\nblocked," + alice + ",https://pds.example":  "is not a status and one name",
+		"blocked,https://a.example,https://b.example":            "is not a status and one name",
+		"erased,https://pds.example":                             "is not a did:plc",
+		"blocked,pds.example":                                    "with its https://",
+		"blocked,https://pds.example/about":                      "only a scheme, a name and a port",
 	} {
 		_, err := readExclusions(listFile(t, text))
 		require.ErrorContains(t, err, why)
@@ -89,6 +87,10 @@ func TestATimeMayHaveASpace(t *testing.T) {
 func TestNoRowOfExclusionsIsDroppedOrTakenForAnother(t *testing.T) {
 	t.Parallel()
 	for _, text := range []string{
+		"status,did,host,note\nerased," + alice + ",pds.example,\"open,GH#1\nblocked,did:web:b.example,,\"5\" disk,GH#2\nblocked,,https://pds.example,see a.example",
+		"status,did,host,added by,evidence\nerased," + alice + "\nblocked,did:web:b.example\nblocked,,https://pds.example,jane.smith,report.pdf",
+		"status,note,ticket,did\nerased,\"open,GH#1," + alice + "\nblocked,,GH#2,did:web:b.example\nblocked,\"so\" and so,GH#3,https://pds.example\n",
+		"Name,DID,Host,Status,Note\nalice.example," + alice + ",,erased,\"wants to be\nerased soon, see\nhttps://tickets.example/1\"\nB,did:web:b.example,,blocked\n,,https://pds.example,blocked",
 		"status,did,host\nblocked,alice.example,https://pds.example",
 		"status,did,host\nblocked,dud" + alice[3:] + ",https://pds.example",
 		"status,did,host\nblocked,# to come,https://pds.example",
@@ -103,10 +105,8 @@ func TestNoRowOfExclusionsIsDroppedOrTakenForAnother(t *testing.T) {
 		"status,host,about\nblocked,https://pds.example,@alice.example",
 		"why,ticket,name,status\nstatus unclear,case #1," + alice + ",erase",
 		"status,host,user\nblocked,https://pds.example,alice.example",
-		"status,asked by,reporter,did,note\nerased,\"Smith, J.\",did:web:b.example," + alice + ",says \"urgent\"",
 		"status,asked by,reporter,did,note\nerased,\"Smith, J.,did:web:b.example," + alice,
 		"status,asked by,reporter,did,note\nerased,\"Smith, J.\",did:web:b.example,alice.example,says \"urgent\"",
-		"did,asked by,requested,status,note\n" + alice + ",\"Smith, J.\",erased,blocked,says \"urgent\"",
 		"reason;did;note;status\n#;" + alice + ";\"x\nerased,did:web:b.example\";untracked",
 		"status,did,reporter did\nerased,alice.example,did:web:b.example",
 		"status,note,ticket,did\nerased,\"open,GH#1," + alice + "\nerased,shut\",GH#2,did:web:b.example",
@@ -116,7 +116,7 @@ func TestNoRowOfExclusionsIsDroppedOrTakenForAnother(t *testing.T) {
 		"status,did,note\nerased," + alice + ",\"open\nerase,did:web:b.example,shut\"",
 	} {
 		got, err := readExclusions(listFile(t, text))
-		assert.ErrorContains(t, err, "line 2: ", "%q gave %v", text, got)
+		assert.ErrorContains(t, err, ".csv line ", "%q gave %v", text, got)
 	}
 }
 

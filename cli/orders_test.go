@@ -25,11 +25,11 @@ func TestAnExportedListIsReadBackWhole(t *testing.T) {
 	for _, text := range []string{text, quoted, text + text} {
 		got, err := readExclusions(listFile(t, text))
 		require.NoError(t, err)
-		require.Equal(t, all.Sorted(), orders.List(got).All())
+		require.Equal(t, all.Sorted(), got.All())
 	}
 	got, err := readExclusions(listFile(t, text+"blocked,"+alice+"\n#erased,"+alice+",2027-01-01T00:00:00Z\n"))
 	require.NoError(t, err)
-	require.Equal(t, append(all.Sorted(), orders.Order{Status: orders.Blocked, Name: alice}), orders.List(got).All())
+	require.Equal(t, append(all.Sorted(), orders.Order{Status: orders.Blocked, Name: alice}), got.All())
 	_, err = readExclusions(listFile(t, text+"erased,"+alice+",yesterday\n"))
 	require.ErrorContains(t, err, "line 7")
 }

@@ -169,7 +169,7 @@ func (k *Kept) HasAllTracks() bool {
 	return k.Fresh() && !k.unplaced && !slices.Contains(k.Orders, orders.TracksUnlisted)
 }
 
-// KeptExclusions merges [archive.Archive.Exclusions] at some addresses, which may be empty. A list there is from before every order that has a place.
+// KeptExclusions merges [archive.Archive.Exclusions] at some addresses, which may be empty.
 func KeptExclusions(ctx context.Context, open bucket.Opener, addresses []string, clusters ...string) (all Kept, _ error) {
 	for _, address := range slices.Compact(addresses) {
 		if address == "" {
@@ -183,7 +183,7 @@ func KeptExclusions(ctx context.Context, open bucket.Opener, addresses []string,
 		if err != nil {
 			return all, fmt.Errorf("reading the exclusions in %s: %w", address, err)
 		}
-		if all.Orders = slices.Concat(all.Orders, listed.Orders, orders.List(listed.List).Lines(orders.Earliest)); listed.At.After(all.At) {
+		if all.Orders = append(all.Orders, listed.Orders...); listed.At.After(all.At) {
 			all.At, all.unplaced = listed.At, listed.Unplaced
 		}
 	}

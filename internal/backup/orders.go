@@ -104,7 +104,7 @@ func (s *Source) mergeKept(ctx context.Context, lead *replica.Lead, shard int, k
 			} else if known, err := v.HasUploaded(k.List.Mark); err != nil {
 				return err
 			} else if !known { // Otherwise what the shard lacks of it was lifted, before that left a row.
-				all.Add(orders.List(k.List.List).Lines(orders.Earliest))
+				all.Add(k.List.Lines())
 			}
 		}
 		own, err := v.Orders(orders.Erasure)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -33,11 +34,7 @@ func (n *Node) Import(ctx context.Context, list query.Exclusions) (outdated int,
 		return 0, err
 	}
 	lines := named.OnlyExclusions().All()
-	var homes []int
-	for _, o := range lines {
-		homes = append(homes, settings.HomeOf(n.cluster, o))
-	}
-	save := n.backups.BeforeOrders(ctx, homes...)
+	save := n.backups.BeforeOrders(ctx, slices.Collect(maps.Keys(settings.ByHome(n.cluster, lines)))...)
 	known, err := n.settings.Known(ctx, lines)
 	if err != nil {
 		return 0, err
@@ -93,7 +90,7 @@ func hostsIn(lines []orders.Order) (names []string) {
 
 // checkList refuses a list with an invalid line, and returns it with the hosts' full names.
 func checkList(list query.Exclusions, fullName func(string) (string, error)) (orders.List, error) {
-	named := orders.List(list)
+	named := list
 	named.BlockedHosts, named.Orders = slices.Clone(list.BlockedHosts), slices.Clone(list.Orders)
 	refusal := checkDIDs(slices.Concat(list.Erased, list.Untracked, list.Blocked))
 	rename := func(host *string) {

@@ -68,7 +68,7 @@ func TestANodesListActsAtFoundingAndIsOnlyCheckedLater(t *testing.T) {
 
 	w.cfg.Exclusions = query.Exclusions{Untracked: one, Erased: other} // Its first line may be meant anew.
 	require.ErrorIs(t, w.refusal(), orders.ErrLifted)
-	w.cfg.Exclusions = query.Exclusions{Orders: orders.List(first).Lines(orders.Place(time.Now().UnixMicro()))}
+	w.cfg.Exclusions = query.Exclusions{Orders: first.Lines(orders.Place(time.Now().UnixMicro()))}
 	require.ErrorIs(t, w.refusal(), settings.ErrNotImported)
 }
 

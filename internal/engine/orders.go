@@ -6,19 +6,15 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/shard"
 )
-
-// orderedAtOnce is how many repos the shards together work on for one order.
-const orderedAtOnce = 10_000
 
 // ordering carries the operator's instructions.
 type ordering struct {
@@ -97,19 +93,11 @@ func (n *Node) order(ctx context.Context, order shard.Order, dids []string) erro
 	if err := checkDIDs(dids); err != nil {
 		return err
 	}
-	// Each shard goes at its own pace, so that one without a leader holds up only its own repos.
-	g, ctx := errgroup.WithContext(ctx)
-	for s, part := range cluster.ByShard(n.cluster, dids, func(did string) string { return did }) {
-		g.Go(func() error {
-			for chunk := range slices.Chunk(part, max(1, orderedAtOnce/n.Shards())) {
-				if _, err := n.calls.order.Call(ctx, s, orderRequest{order, chunk}); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return g.Wait()
+	parts := cluster.ByShard(n.cluster, dids, func(did string) string { return did })
+	return settings.InChunks(ctx, n.cluster, parts, func(ctx context.Context, s int, chunk []string) error {
+		_, err := n.calls.order.Call(ctx, s, orderRequest{order, chunk})
+		return err
+	})
 }
 
 // RefusingTypos has an order that rules accounts out refuse a mistyped DID, unless the

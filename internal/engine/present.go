@@ -21,12 +21,8 @@ const witnessPatience = 10 * time.Second
 type presentCall = *rpc.Method[none, shard.Present]
 
 func (n *Node) registerPresent() presentCall {
-	return rpc.Register(n.cluster.Calls(), "shard.witness", rpc.Leader, func(ctx context.Context, s int, _ none) (p shard.Present, err error) {
-		err = n.withLeader(ctx, s, func(context.Context, *shard.Leader) (err error) {
-			p, err = shard.ReadPresent(n.local(s))
-			return err
-		})
-		return p, err
+	return askLeader(n, "shard.witness", func(_ context.Context, l *shard.Leader, _ none) (shard.Present, error) {
+		return shard.ReadPresent(n.local(l.ID()))
 	})
 }
 

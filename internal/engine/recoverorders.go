@@ -21,20 +21,21 @@ func (n *Node) exclusionsFor(ctx context.Context, order Recovery, needed bool) (
 	if named, _ := archive.SplitAddress(order.Backup); needed { // A salvage leaves its orders beside it.
 		kept, err = backup.KeptExclusions(ctx, n.cfg.Backups.Open, []string{n.cfg.Backups.To, named}, n.ClusterID())
 	}
-	list := archive.List{Orders: kept.Orders}
+	var list orders.List
 	if order.Exclusions != nil {
-		if list.Add(archive.List(*order.Exclusions)); order.NoBackup { // The operator's list must do while the store is down.
+		if list = *order.Exclusions; order.NoBackup { // The operator's list must do while the store is down.
 			err = nil
 		}
 	} else if needed && (kept.At.IsZero() || n.cfg.Backups.To == "") {
 		err = errors.Join(fmt.Errorf("%w: a recovered shard may have lost orders to erase, untrack or hide: "+
 			"give the latest list with --exclusions, or --no-exclusions if it has lost none", cluster.ErrRefused), err)
 	}
-	named, invalid := checkList(query.Exclusions(list), n.hosts.FullName)
+	list.Orders = slices.Concat(kept.Orders, list.Orders)
+	named, invalid := checkList(list, n.hosts.FullName)
 	if lifted := orders.SetOf(named.Orders).Check(named.Lines(orders.Unplaced)); lifted != nil { // Before any shard is closed.
 		invalid = fmt.Errorf("%w: %w", cluster.ErrRefused, lifted)
 	}
-	return query.Exclusions(named), needed && n.cfg.Chosen && (n.cfg.Backups.To == "" || !kept.HasAllTracks()), errors.Join(err, invalid)
+	return named, needed && n.cfg.Chosen && (n.cfg.Backups.To == "" || !kept.HasAllTracks()), errors.Join(err, invalid)
 }
 
 // openShards repeats only the orders that the closed shards may have lost, since others may have been lifted.
@@ -43,7 +44,7 @@ func (n *Node) openShards(ctx context.Context, list query.Exclusions, losesTrack
 	if len(shards) == 0 {
 		return nil
 	}
-	hosts, err := n.repeatOrders(ctx, orders.List(list), func(s int) bool { _, closed := shards[s]; return closed })
+	hosts, err := n.repeatOrders(ctx, list, func(s int) bool { _, closed := shards[s]; return closed })
 	if err == nil && losesTracks {
 		err = n.settings.NoteLostTracks(ctx)
 	}

@@ -109,13 +109,14 @@ func Restore(ctx context.Context, cfg Config) error {
 	member.Restore.HasList = cfg.Exclusions.Len() > 0
 	c := cluster.New(member)
 	leave := settings.RegisterLeaveList(c, cfg.FS, cfg.Dir)
-	loaded := settings.RegisterLoaded(c, db)
-	presents := registerLoadedPresents(c, db)
-	from.CheckLoaded = func() (err error) {
-		if member.Restore.Present, err = judgePresents(ctx, c, presents, from.Info()); err != nil {
+	loaded := registerLoaded(c, db)
+	from.CheckLoaded = func() error {
+		shards, err := awaitLoaded(ctx, c, loaded, append(list.undated, list.taken))
+		if err != nil {
 			return err
 		}
-		return list.checkLoaded(ctx, loaded)
+		member.Restore.Present = latestPresent(shards, from.Info())
+		return list.check(shards)
 	}
 	from.Register(c, cfg.Backups.Open)
 	if err = c.Start(ctx); err == nil {

@@ -1,24 +1,25 @@
 package engine
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/backup"
-	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/settings"
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // restoreList is what a restore knows of the orders that came after its backup.
 type restoreList struct {
 	given query.Exclusions
 	kept  backup.Kept
+	// dated and undated are the given lines, with the hosts' full names, and taken is the list's mark.
+	dated, undated []orders.Order
+	taken          orders.Order
 	// unanswered refuses the restore, unless the operator has given the latest list.
 	unanswered error
 }
@@ -44,58 +45,36 @@ func (cfg *Config) restoreList(ctx context.Context, from *backup.Restoring) (*re
 	} else if !cfg.DemandsExclusions {
 		l.unanswered = nil
 	}
-	return l, l.check(func([]orders.Order) (orders.Set, error) { return orders.Set{}, nil })
-}
-
-// checkLoaded waits for a node that is away, rather than waste the loading.
-func (l *restoreList) checkLoaded(ctx context.Context, loaded settings.Loaded) error {
-	for {
-		err := l.check(func(like []orders.Order) (orders.Set, error) { return loaded.Known(ctx, like) })
-		if err == nil {
-			err = l.checkAge(ctx, loaded)
-		}
-		if !errors.Is(err, peer.ErrUnreachable) || !syncx.Sleep(ctx, time.Second) {
-			return err
-		}
-	}
-}
-
-// checkAge refuses an export from before the backup as the latest list. Lines that have no place may have been added to it since.
-func (l *restoreList) checkAge(ctx context.Context, loaded settings.Loaded) error {
-	if l.unanswered == nil || len(l.given.Orders) == 0 || l.given.Len() > len(l.given.Orders) {
-		return nil
-	}
-	last, err := loaded.LastPlace(ctx)
-	if err != nil || slices.ContainsFunc(l.given.Orders, func(o orders.Order) bool { return o.Place >= last }) {
-		return err
-	}
-	return fmt.Errorf("the list is older than the backup, which has an exclusion of %s, and %w; if there is no later list, give both", last, l.unanswered)
-}
-
-// check judges the given lines that have no place, by the kept orders and those that inBackup returns.
-func (l *restoreList) check(inBackup func(like []orders.Order) (orders.Set, error)) error {
 	named, err := checkLeftList(l.given)
-	lines, taken := named.Lines(orders.Unplaced), settings.Taken(l.given, "")
-	if err != nil || len(lines) == 0 {
-		return err
+	l.dated, l.undated, l.taken = named.Orders, named.Lines(orders.Unplaced), settings.Taken(l.given, "")
+	return l, cmp.Or(err, l.check(nil))
+}
+
+// check judges the given list by the kept orders, and by those of the backup once that is loaded.
+// An export from before the backup is not the latest list, but undated lines may have been added to it since.
+func (l *restoreList) check(loaded []loadedShard) error {
+	known, last := orders.SetOf(l.kept.Orders, l.dated), orders.Unplaced
+	for _, s := range loaded {
+		known.Add(s.Known)
+		last = max(last, s.Last)
 	}
-	known, err := inBackup(append(lines, taken))
-	if err != nil {
-		return err
-	}
-	if known.Add(slices.Concat(l.kept.Orders, named.Orders)); known[taken.Key()].Status == "" {
-		return known.Check(lines)
-	} else if l.unanswered != nil {
+	switch {
+	case len(l.undated) > 0 && known[l.taken.Key()].Status == "":
+		return known.Check(l.undated)
+	case l.unanswered == nil:
+	case len(l.undated) > 0:
 		return fmt.Errorf("the mirror's nodes were started with this list before the backup, so it says nothing of later orders, and %w", l.unanswered)
+	case len(l.dated) > 0 && !slices.ContainsFunc(l.dated, func(o orders.Order) bool { return o.Place >= last }):
+		return fmt.Errorf("the list is older than the backup, which has an exclusion of %s, and %w; if there is no later list, give both", last, l.unanswered)
 	}
 	return nil
 }
 
 // left returns the list that the new cluster is to carry out.
 func (l *restoreList) left() query.Exclusions {
-	all := orders.List(l.given)
+	all := l.given
 	if all.Orders = orders.SetOf(all.Orders, l.kept.Orders).Sorted(); !l.kept.HasAllTracks() {
 		all.Orders = append(all.Orders, orders.LostTracks.On)
 	}
-	return query.Exclusions(all)
+	return all
 }

@@ -21,66 +21,80 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/export"
+	"github.com/larkfeed/atmirror/internal/orders"
+	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// loadedPresent is what one shard of a backup says, and when it was last written to.
-type loadedPresent struct {
+// loadedShard is what one shard of a backup says, and when it was last written to.
+type loadedShard struct {
 	shard.Present
 	Shard int
 	Date  actor.Time
+	// Known has its orders with the keys of those that were asked about, and Last the place of its latest exclusion.
+	Known []orders.Order
+	Last  orders.Place
 }
 
-type loadedPresents = *rpc.NodeMethod[none, []loadedPresent]
+// loadedCall reads the shards that a restore has loaded, which have no leaders yet.
+type loadedCall = *rpc.NodeMethod[[]orders.Order, []loadedShard]
 
-func registerLoadedPresents(c *cluster.Cluster, db *pebble.DB) loadedPresents {
-	return rpc.RegisterNode(c.Calls(), "restore.presents", func(context.Context, none) (all []loadedPresent, _ error) {
+func registerLoaded(c *cluster.Cluster, db *pebble.DB) loadedCall {
+	return rpc.RegisterNode(c.Calls(), "restore.loaded", func(_ context.Context, like []orders.Order) (all []loadedShard, _ error) {
+		homes := settings.ByHome(c, like)
 		for s := range c.Shards() {
 			if status, has := c.Replicas().Status(uint16(s)); !has || status.Installing || status.Applied == 0 {
 				continue
 			}
-			v := store.View{Shard: store.Shard(s), Reader: db}
-			h, err := v.Header()
-			present, presentErr := shard.ReadPresent(v)
-			if err = errors.Join(err, presentErr); err != nil {
+			loaded, err := readLoaded(store.View{Shard: store.Shard(s), Reader: db}, homes[s])
+			if err != nil {
 				return nil, err
 			}
-			all = append(all, loadedPresent{present, s, h.Clock - h.Ahead})
+			all = append(all, loaded)
 		}
 		return all, nil
 	})
 }
 
-// judgePresents returns [cluster.Restore.Present]. It waits for a node that is away with a shard's only copy.
-func judgePresents(ctx context.Context, c *cluster.Cluster, nodes loadedPresents, from backup.Info) (string, error) {
+func readLoaded(v store.View, like []orders.Order) (loadedShard, error) {
+	h, err := v.Header()
+	present, presentErr := shard.ReadPresent(v)
+	known, knownErr := v.KnownOrders(like)
+	all, allErr := v.Orders(orders.Erasure)
+	loaded := loadedShard{Present: present, Shard: int(v.Shard), Date: h.Clock - h.Ahead, Known: known}
+	for _, o := range all {
+		if o.Status.Excludes() {
+			loaded.Last = max(loaded.Last, o.Place)
+		}
+	}
+	return loaded, errors.Join(err, presentErr, knownErr, allErr)
+}
+
+// awaitLoaded waits for a node that is away with a shard's only copy, rather than waste the loading.
+func awaitLoaded(ctx context.Context, c *cluster.Cluster, nodes loadedCall, like []orders.Order) ([]loadedShard, error) {
 	for {
-		shards := map[int]loadedPresent{}
-		for _, result := range nodes.CallNodes(ctx, none{}) {
+		shards := map[int]loadedShard{}
+		for _, result := range nodes.CallNodes(ctx, like) {
 			if result.Err != nil && !errors.Is(result.Err, peer.ErrUnreachable) {
-				return "", result.Err
+				return nil, result.Err
 			}
 			for _, p := range result.Resp {
 				shards[p.Shard] = p
 			}
 		}
-		if len(shards) == from.Shards {
-			present, agreed := latestPresent(slices.Collect(maps.Values(shards)), from)
-			if agreed {
-				return "", nil
-			}
-			text, err := json.Marshal(present)
-			return string(text), err
-		} else if !syncx.Sleep(ctx, time.Second/10) || c.Err() != nil {
-			return "", cmp.Or(c.Err(), ctx.Err())
+		if len(shards) == c.Shards() {
+			return slices.Collect(maps.Values(shards)), nil
+		} else if !syncx.Sleep(ctx, time.Second) || c.Err() != nil {
+			return nil, cmp.Or(c.Err(), ctx.Err())
 		}
 	}
 }
 
-// latestPresent goes by the latest shard that knows. A consumer may read only some shards, so it stays if any shard of that backup has it.
-func latestPresent(shards []loadedPresent, from backup.Info) (_ shard.Present, agreed bool) {
-	slices.SortFunc(shards, func(a, b loadedPresent) int { return cmp.Or(cmp.Compare(a.Date, b.Date), a.Shard-b.Shard) })
+// latestPresent returns [cluster.Restore.Present], by the latest shard that knows. A consumer may read only some shards, so it stays if any shard of that backup has it.
+func latestPresent(shards []loadedShard, from backup.Info) string {
+	slices.SortFunc(shards, func(a, b loadedShard) int { return cmp.Or(cmp.Compare(a.Date, b.Date), a.Shard-b.Shard) })
 	present, latest := shard.PresentOf(0, nil, nil), shards[len(shards)-1].Shard
 	for _, s := range shards {
 		if present.Scope = cmp.Or(s.Scope, present.Scope); !slices.Contains(from.Loss.Apps, s.Shard) {
@@ -91,7 +105,11 @@ func latestPresent(shards []loadedPresent, from backup.Info) (_ shard.Present, a
 		}
 	}
 	maps.DeleteFunc(present.Consumers, func(name string, _ uint64) bool { return strings.HasPrefix(name, export.TemporaryPrefix) })
-	return present, !slices.ContainsFunc(shards, func(s loadedPresent) bool { return present.Outdates(s.Present) })
+	if !slices.ContainsFunc(shards, func(s loadedShard) bool { return present.Outdates(s.Present) }) {
+		return ""
+	}
+	text, _ := json.Marshal(present) // Its types cannot fail.
+	return string(text)
 }
 
 // restoredPresent returns nil once the restored shards agree. It spares the apps of this program.

@@ -16,7 +16,7 @@ import (
 
 // wireSettings gives the agreement on settings its way to the shards' leaders.
 func (n *Node) wireSettings() {
-	registerLoadedPresents(n.cluster, n.db)
+	registerLoaded(n.cluster, n.db)
 	n.settings = settings.New(settings.Config{
 		Cluster: n.cluster, Views: n.views, Reads: n.Service, DB: n.db, Logger: n.cfg.Logger,
 		Chosen: n.cfg.Chosen, WholeNetwork: n.cfg.WholeNetwork, Collections: n.env.Collections, NamesCollections: len(n.cfg.Collections) > 0, Exclusions: n.cfg.Exclusions,
@@ -33,21 +33,11 @@ func (n *Node) wireSettings() {
 			return l.MergeOrders(ctx, list)
 		}),
 		Gather: onLeader(n, "orders.gather", func(ctx context.Context, l *shard.Leader, _ none) error { return n.settings.GatherTo(ctx, l) }),
-		Known: rpc.Register(n.cluster.Calls(), "orders.known", rpc.Leader, func(ctx context.Context, s int, like []orders.Order) (known []orders.Order, err error) {
-			err = n.withLeader(ctx, s, func(context.Context, *shard.Leader) (err error) {
-				known, err = n.local(s).KnownOrders(like)
-				return err
-			})
-			return known, err
+		Known: askLeader(n, "orders.known", func(_ context.Context, l *shard.Leader, like []orders.Order) ([]orders.Order, error) {
+			return n.local(l.ID()).KnownOrders(like)
 		}),
 		Returned: query.OnReplica(n.views, "orders.returned", store.View.Returned),
-		Shared: rpc.Register(n.cluster.Calls(), "orders.shared", rpc.Leader, func(ctx context.Context, s int, _ none) (shared shard.Shared, err error) {
-			err = n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) (err error) {
-				shared, err = l.Shared(ctx)
-				return err
-			})
-			return shared, err
-		}),
+		Shared:   askLeader(n, "orders.shared", func(ctx context.Context, l *shard.Leader, _ none) (shard.Shared, error) { return l.Shared(ctx) }),
 	})
 }
 

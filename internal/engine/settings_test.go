@@ -29,7 +29,7 @@ func TestAnOrderOutranksThoseThatTheFirstShardLacks(t *testing.T) {
 		})
 	})
 	require.NoError(t, w.node.SetCollections(t.Context(), []string{likeCollection}))
-	w.awaitKept(query.Kept.Agreed)
+	w.awaitKept(func(k query.Kept) bool { return k.Changes == 3 && !k.Changing })
 	require.EqualValues(t, []string{likeCollection}, w.node.Collections(t.Context()))
 }
 

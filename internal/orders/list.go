@@ -7,11 +7,31 @@ import (
 	"strings"
 )
 
-// List is a list of exclusions. Orders has its lines that have a place, which may be liftings.
+// List is what the operator has ruled out: accounts by DID, and hosts by URL.
 type List struct {
-	Erased, Untracked, Blocked []string
-	BlockedHosts               []string
-	Orders                     []Order
+	Erased       []string `json:"erased,omitempty"`
+	Untracked    []string `json:"untracked,omitempty"`
+	Blocked      []string `json:"blocked,omitempty"`
+	BlockedHosts []string `json:"blocked_hosts,omitempty"`
+	// Orders say when they were given, and may be liftings.
+	Orders []Order `json:"orders,omitempty"`
+}
+
+// Len counts the entries.
+func (l List) Len() int {
+	return len(l.Erased) + len(l.Untracked) + len(l.Blocked) + len(l.BlockedHosts) + len(l.Orders)
+}
+
+// Add appends lines. Those without a place must be exclusions.
+func (l *List) Add(lines ...Order) {
+	names := [...]*[]string{Erasure: &l.Erased, Tracking: &l.Untracked, Hiding: &l.Blocked, HostHiding: &l.BlockedHosts}
+	for _, o := range lines {
+		if o.Place != Unplaced {
+			l.Orders = append(l.Orders, o)
+		} else {
+			*names[o.Key().Topic] = append(*names[o.Key().Topic], o.Name)
+		}
+	}
 }
 
 // Lines returns the lines that have no place of their own, as orders at one.
@@ -42,12 +62,9 @@ func (l List) OnlyExclusions() List {
 }
 
 // WithoutPlaces sorts the exclusions by kind.
-func (l List) WithoutPlaces() List {
-	plain := List{Erased: slices.Clone(l.Erased), Untracked: slices.Clone(l.Untracked), Blocked: slices.Clone(l.Blocked), BlockedHosts: slices.Clone(l.BlockedHosts)}
-	names := map[Topic]*[]string{Erasure: &plain.Erased, Tracking: &plain.Untracked, Hiding: &plain.Blocked, HostHiding: &plain.BlockedHosts}
-	for _, o := range l.OnlyExclusions().Orders {
-		to := names[o.Key().Topic]
-		*to = append(*to, o.Name)
+func (l List) WithoutPlaces() (plain List) {
+	for _, o := range append(l.Lines(Unplaced), l.OnlyExclusions().Orders...) {
+		plain.Add(Order{Status: o.Status, Name: o.Name})
 	}
 	return plain
 }

@@ -26,16 +26,11 @@ type Kept struct {
 	ToFetch int64 `json:"to_fetch"`
 	// WaitingFor says what keeps the check from ending, if anything but time does.
 	WaitingFor string `json:"waiting_for,omitempty"`
-
-	agreed bool
 }
 
-// Agreed reports whether every shard has the latest order.
-func (k Kept) Agreed() bool { return k.agreed }
-
-// keptBy takes the latest order of any shard. It is not Agreed if no shard has had a leader yet.
+// keptBy takes the latest order of any shard.
 func keptBy(shards []shardProgress) Kept {
-	k, found := Kept{agreed: true}, false
+	k, found := Kept{}, false
 	for _, s := range shards {
 		if h := &s.Header; h.Format != 0 && (!found || h.FilterChange.Order > k.Changes) {
 			k.Collections, k.Changes, found = h.Collections, h.FilterChange.Order, true
@@ -43,8 +38,7 @@ func keptBy(shards []shardProgress) Kept {
 	}
 	for _, s := range shards {
 		switch h, f := &s.Header, s.Header.FilterChange; {
-		case h.Format == 0 || f.Order != k.Changes || !slices.Equal(h.Collections, k.Collections):
-			k.agreed = false
+		case h.Format == 0 || f.Order != k.Changes || !slices.Equal(h.Collections, k.Collections): // It has yet to begin.
 		case f.Scanning:
 			k.Checked += min(float64(f.Scanned)/float64(max(h.LastRepo, 1)), 0.99)
 			k.WaitingFor = cmp.Or(k.WaitingFor, f.Problem)

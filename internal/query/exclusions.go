@@ -12,20 +12,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// Exclusions is what the operator has ruled out: accounts by DID, and hosts by URL.
-type Exclusions struct {
-	Erased       []string `json:"erased,omitempty"`
-	Untracked    []string `json:"untracked,omitempty"`
-	Blocked      []string `json:"blocked,omitempty"`
-	BlockedHosts []string `json:"blocked_hosts,omitempty"`
-	// Orders say when they were given, and may be liftings.
-	Orders []orders.Order `json:"orders,omitempty"`
-}
-
-// Len counts the entries.
-func (e Exclusions) Len() int {
-	return len(e.Erased) + len(e.Untracked) + len(e.Blocked) + len(e.BlockedHosts) + len(e.Orders)
-}
+// Exclusions is what the operator has ruled out.
+type Exclusions = orders.List
 
 // ExclusionsPage is some of them. Cursor is absent after the last page.
 type ExclusionsPage struct {

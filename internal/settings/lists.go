@@ -43,11 +43,11 @@ func (s *Service) wasTaken(ctx context.Context) (bool, error) {
 // applyOwnList undoes no lifting. One from before orders had places has left no row,
 // so a mirror that took lists in those days is not given the undated lines of a known list again.
 func (s *Service) applyOwnList(ctx context.Context) error {
-	list := orders.List(s.cfg.Exclusions).OnlyExclusions()
-	if query.Exclusions(list).Len() == 0 {
+	list := s.cfg.Exclusions.OnlyExclusions()
+	if list.Len() == 0 {
 		return nil
 	}
-	s.cfg.Logger.Info("taking the list of exclusions; nothing is served until every shard has it", "entries", query.Exclusions(list).Len())
+	s.cfg.Logger.Info("taking the list of exclusions; nothing is served until every shard has it", "entries", list.Len())
 	taken, err := s.wasTaken(ctx)
 	shards, readErr := s.read.CallAll(ctx, none{})
 	if err = errors.Join(err, readErr); err != nil {
@@ -57,19 +57,19 @@ func (s *Service) applyOwnList(ctx context.Context) error {
 	} else if early := slices.ContainsFunc(shards, func(has shard.Settings) bool { return has.List != 0 }); early && taken {
 		list = orders.List{Orders: slices.DeleteFunc(list.Orders, orders.Order.Undated)}
 	} else if early {
-		if list, err = s.cfg.CheckList(query.Exclusions(list)); err == nil {
+		if list, err = s.cfg.CheckList(list); err == nil {
 			err = s.CheckReturns(ctx, list.All())
 		}
 		if err != nil {
 			return fmt.Errorf("the list of exclusions: %w", err)
 		}
 	}
-	return s.cfg.MergeList(ctx, query.Exclusions(list))
+	return s.cfg.MergeList(ctx, list)
 }
 
 // tookEarly reports whether a shard took the node's list in those days, when its dates counted for nothing. If they are new, the check refuses it.
 func (s *Service) tookEarly(has shard.Settings) bool {
-	plain, took := query.Exclusions(orders.List(s.cfg.Exclusions).WithoutPlaces()), store.TakenList(has.List)
+	plain, took := s.cfg.Exclusions.WithoutPlaces(), store.TakenList(has.List)
 	return took == Taken(plain, "") || took == Taken(plain, s.cfg.Cluster.RestoredFrom())
 }
 

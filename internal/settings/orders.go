@@ -30,17 +30,22 @@ func HomeOf(c *cluster.Cluster, o orders.Order) int {
 	return c.ShardOf(o.Name)
 }
 
-// atHomes passes each shard's orders to fn in chunks, and in their sequence. Each shard goes at its own pace.
-func (s *Service) atHomes(ctx context.Context, list []orders.Order, fn func(context.Context, int, []orders.Order) error) error {
-	parts := make([][]orders.Order, s.cfg.Cluster.Shards())
+// ByHome splits orders by that, and keeps their sequence.
+func ByHome(c *cluster.Cluster, list []orders.Order) map[int][]orders.Order {
+	parts := map[int][]orders.Order{}
 	for _, o := range list {
-		home := HomeOf(s.cfg.Cluster, o)
+		home := HomeOf(c, o)
 		parts[home] = append(parts[home], o)
 	}
+	return parts
+}
+
+// InChunks passes each shard's part of an order to fn. Each goes at its own pace, so that one without a leader holds up only its own repos.
+func InChunks[T any](ctx context.Context, c *cluster.Cluster, parts map[int][]T, fn func(context.Context, int, []T) error) error {
 	g, ctx := errgroup.WithContext(ctx)
 	for home, part := range parts {
 		g.Go(func() error {
-			for chunk := range slices.Chunk(part, max(1, ordersAtOnce/len(parts))) {
+			for chunk := range slices.Chunk(part, max(1, ordersAtOnce/c.Shards())) {
 				if err := fn(ctx, home, chunk); err != nil {
 					return err
 				}
@@ -59,7 +64,7 @@ func (s *Service) Known(ctx context.Context, like []orders.Order) (orders.Set, e
 
 func (s *Service) askHomes(ctx context.Context, call *rpc.Method[[]orders.Order, []orders.Order], list []orders.Order) ([]orders.Order, error) {
 	found := make([][]orders.Order, s.cfg.Cluster.Shards())
-	err := s.atHomes(ctx, list, func(ctx context.Context, home int, chunk []orders.Order) error {
+	err := InChunks(ctx, s.cfg.Cluster, ByHome(s.cfg.Cluster, list), func(ctx context.Context, home int, chunk []orders.Order) error {
 		part, err := call.Call(ctx, home, chunk)
 		found[home] = append(found[home], part...)
 		return err
@@ -85,7 +90,7 @@ func (s *Service) CheckReturns(ctx context.Context, lines []orders.Order) error 
 
 // Merge carries out those of some orders that are later than the mirror's own. Those about hosts have yet to be spread.
 func (s *Service) Merge(ctx context.Context, list []orders.Order) error {
-	return s.atHomes(ctx, list, func(ctx context.Context, home int, chunk []orders.Order) error {
+	return InChunks(ctx, s.cfg.Cluster, ByHome(s.cfg.Cluster, list), func(ctx context.Context, home int, chunk []orders.Order) error {
 		_, err := s.cfg.Merge.Call(ctx, home, chunk)
 		return err
 	})

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/replica"
 )
@@ -56,5 +55,5 @@ func (s *Service) tookInFormat6() bool {
 		List    query.Exclusions `json:"list"`
 	}
 	return s.readJSON("taken-exclusions.json", &last) && last.Cluster == s.cfg.Cluster.ID() &&
-		Taken(last.List, "") == Taken(query.Exclusions(orders.List(s.cfg.Exclusions).OnlyExclusions()), "")
+		Taken(last.List, "") == Taken(s.cfg.Exclusions.OnlyExclusions(), "")
 }

@@ -101,7 +101,6 @@ func New(cfg Config) *Service {
 	s := &Service{cfg: cfg}
 	cfg.Cluster.Calls().KeepErrors(shard.ErrTooManyFilters)
 	RegisterLeaveList(cfg.Cluster, cfg.FS, cfg.Dir)
-	RegisterLoaded(cfg.Cluster, cfg.DB)
 	s.read = query.OnReplica(cfg.Views, "settings.read", func(v store.View, _ none) (shard.Settings, error) {
 		if h, err := v.Header(); err == nil && h.Format == 0 {
 			return shard.Settings{}, rpc.ErrRetry // A new shard has no collections yet, which would read as all.
@@ -137,7 +136,6 @@ func (s *Service) Follow(ctx context.Context, l *shard.Leader, hosts []string) e
 func (s *Service) Keep(first *shard.Leader) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { s.adoptLaterOrder(first) })
 	wg.Go(func() { s.gatherAll(first) })
 	for ctx, behind := first.Context(), s.allShards(); ctx.Err() == nil; {
 		round, cancel := context.WithTimeout(ctx, 2*patience)
@@ -164,16 +162,6 @@ func (s *Service) allShards() map[int][]string {
 		all[shard] = nil
 	}
 	return all
-}
-
-// adoptLaterOrder gives the first shard a change of collections that a backup has caught only in others.
-func (s *Service) adoptLaterOrder(first *shard.Leader) {
-	for ctx := first.Context(); syncx.Sleep(ctx, time.Second); {
-		p, err := s.cfg.Reads.Progress(ctx)
-		if err == nil && (p.Kept.Agreed() || first.AdoptCollections(ctx, shard.Collections{Filter: p.Kept.Collections, Order: p.Kept.Changes}) == nil) {
-			return
-		}
-	}
 }
 
 // SetCollections changes the collections that the mirror keeps. "*" stands for all.

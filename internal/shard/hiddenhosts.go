@@ -46,19 +46,6 @@ func readHiddenHosts(v store.View) (HostSet, error) {
 	return set, err
 }
 
-// hostChanges returns what turns one set into another.
-func hostChanges(have, want HostSet) HostSet {
-	changes := HostSet{}
-	for _, set := range []HostSet{have, want} {
-		for host := range set {
-			if have[host] != want[host] {
-				changes[host] = want[host]
-			}
-		}
-	}
-	return changes
-}
-
 // change hides or shows each of some hosts.
 func (h *hiddenHosts) change(e *entry.Entry, changes HostSet) {
 	if len(changes) == 0 {

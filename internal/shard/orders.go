@@ -36,16 +36,12 @@ func (l *Leader) Order(ctx context.Context, order Order, dids []string, placed f
 		case order == Introduce && r.Removed():
 		case order == Track, order == Introduce:
 			r.Track(w)
-		case order == Erase:
-			r.Erase()
 		case order == Unerase:
 			r.Unerase()
-		case order == Hide, order == Unhide:
-			r.Hide(order == Hide)
-		case order == Untrack:
-			r.Untrack()
-		default:
+		case order == Resync:
 			r.Resync(w)
+		default:
+			r.heed(rows[0])
 		}
 		return rows
 	}, placed)

@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/larkfeed/atmirror/internal/collections"
@@ -77,7 +76,7 @@ func (l *Leader) AdoptCollections(ctx context.Context, c Collections) error {
 }
 
 // FollowSettings gives the shard those of the first, which read must return as they are during its call.
-// A host about which the shard has an order changes only by MergeOrders, since the first shard may have lost that order.
+// Hosts are hidden by MergeOrders, which comes first. This shows only those that have no order here, since the first shard may have lost one.
 func (l *Leader) FollowSettings(ctx context.Context, read func(context.Context) (Settings, error)) error {
 	if l.shard == 0 {
 		return nil
@@ -89,10 +88,12 @@ func (l *Leader) FollowSettings(ctx context.Context, read func(context.Context) 
 		return err
 	}
 	changes := func() HostSet {
-		changes := hostChanges(*l.hiddenHosts.set.Load(), want.HiddenHosts)
-		maps.DeleteFunc(changes, func(host string, _ bool) bool {
-			return l.hiddenHosts.orders[orders.Key{Topic: orders.HostHiding, Name: host}].Status != ""
-		})
+		changes := HostSet{}
+		for host := range *l.hiddenHosts.set.Load() {
+			if !want.HiddenHosts[host] && l.hiddenHosts.orders[orders.Key{Topic: orders.HostHiding, Name: host}].Status == "" {
+				changes[host] = false
+			}
+		}
 		return changes
 	}
 	var same bool

@@ -16,6 +16,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/bucket"
 	"github.com/larkfeed/atmirror/internal/bucket/membucket"
+	"github.com/larkfeed/atmirror/internal/orders"
 )
 
 // breaking ends each download after 3 MB.
@@ -65,12 +66,12 @@ func TestTheLastListOfAnOldReleaseCountsAndNamesNoTracks(t *testing.T) {
 	have, err := a.Exclusions(ctx, c.ID)
 	require.True(t, err == nil && have.At.IsZero(), "a shard has no list")
 
-	want := List{Erased: []string{"did:web:a.example"}}
-	require.NoError(t, a.putJSON(ctx, listDir(c.ID, 0)+"000000000001-000000000006-000000000001.json", ShardList{List: want}))
+	want := orders.List{Erased: []string{"did:web:a.example"}, BlockedHosts: []string{"https://b.example"}}
+	require.NoError(t, a.putJSON(ctx, listDir(c.ID, 0)+"000000000001-000000000006-000000000001.json", map[string][]string{"erased": want.Erased, "blockedHosts": want.BlockedHosts}))
 	require.NoError(t, a.putJSON(ctx, listDir(c.ID, 0)+"000000000001-000000000005-000000000009.json", ShardList{}))
 	have, err = a.Exclusions(ctx, c.ID)
 	require.True(t, err == nil && !have.At.IsZero() && have.Unplaced)
-	require.Equal(t, want, have.List)
+	require.Equal(t, want.Lines(orders.Earliest), have.Orders)
 }
 
 func TestAClaimThatArrivesLateLeavesTheListsWhole(t *testing.T) {

@@ -59,23 +59,6 @@ func (a *Archive) NoteListed(ctx context.Context, c Cluster, at time.Time) (sinc
 	return c.Since, a.putJSON(ctx, listedKey(c.key()), at.UTC())
 }
 
-// List is what an operator has ruled out.
-type List struct {
-	Erased       []string `json:"erased,omitempty"`
-	Untracked    []string `json:"untracked,omitempty"`
-	Blocked      []string `json:"blocked,omitempty"`
-	BlockedHosts []string `json:"blockedHosts,omitempty"`
-	// Orders have objects of their own.
-	Orders []orders.Order `json:"-"`
-}
-
-// Add appends another's entries.
-func (l *List) Add(other List) {
-	l.Erased, l.Untracked = append(l.Erased, other.Erased...), append(l.Untracked, other.Untracked...)
-	l.Blocked, l.BlockedHosts = append(l.Blocked, other.Blocked...), append(l.BlockedHosts, other.BlockedHosts...)
-	l.Orders = append(l.Orders, other.Orders...)
-}
-
 func listsDir(cluster string) string { return "exclusions/" + cluster + "/" }
 
 func listDir(cluster string, shard int) string {
@@ -84,14 +67,21 @@ func listDir(cluster string, shard int) string {
 
 // ShardList is one shard's list, as formats 4 and 5 wrote it. The one with the highest name counts.
 type ShardList struct {
-	List
+	orders.List
+	Hosts []string `json:"blockedHosts,omitempty"`
 	// Mark went through the shard's log after the list was read. A shard that has it has lost none of these orders.
 	Mark string `json:"mark,omitempty"`
 }
 
+// Lines returns its exclusions, which are from before every order that has a place.
+func (l ShardList) Lines() []orders.Order {
+	l.BlockedHosts = l.Hosts
+	return l.List.Lines(orders.Earliest)
+}
+
 // Listed is a mirror's latest list.
 type Listed struct {
-	List
+	Orders []orders.Order
 	// At is a time at which it was complete, or zero if the archive never had it all.
 	At time.Time
 	// Unplaced is set if some of it is from before orders had places, and so names no tracks.

@@ -168,9 +168,8 @@ func (a *Archive) addLists(ctx context.Context, all *Listed, c Cluster) (shards 
 		if err != nil {
 			return 0, err
 		}
-		if all.Add(List{Orders: kept.Orders.Sorted()}); kept.List != nil {
-			all.Add(kept.List.List)
-			all.Unplaced = true
+		if all.Orders = append(all.Orders, kept.Orders.Sorted()...); kept.List != nil {
+			all.Orders, all.Unplaced = append(all.Orders, kept.List.Lines()...), true
 		}
 		if kept.Whole || kept.List != nil {
 			shards++
