@@ -10,13 +10,11 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 type clusterCmd struct {
@@ -118,30 +116,7 @@ type (
 )
 
 func (c *drainCmd) Run(ctx context.Context, out io.Writer) error {
-	if err := c.move(ctx, io.Discard, "drain", ""); err != nil {
-		return err
-	}
-	needed, err := c.needed(ctx) // A node with an earlier program does not check this itself.
-	for began := time.Now(); err == nil && needed > 0 && time.Since(began) < spareWait && syncx.Sleep(ctx, spareWait/20); {
-		needed, err = c.needed(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("%s is drained, but it is not known whether it can be stopped: %w", c.Member, err)
-	} else if needed > 0 {
-		return fmt.Errorf("%s is drained, but must keep running: without it, %d replica groups would have no majority that is up, caught up and has disk space. "+
-			"See `cluster status`, bring back or add a node, and drain it again", c.Member, needed)
-	}
-	_, err = fmt.Fprintf(out, "%s is drained, and can be stopped.\n", c.Member)
-	return err
-}
-
-// spareWait is how long a drain waits for the other nodes to be able to do without one.
-const spareWait = 5 * time.Second
-
-// needed counts the groups that would stop with the node.
-func (m member) needed(ctx context.Context) (int, error) {
-	n, err := m.status(ctx)
-	return n.Needed, err
+	return c.move(ctx, out, "drain", "is drained, and can be stopped")
 }
 
 var errNoMember = errors.New("it is no longer a member")

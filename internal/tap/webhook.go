@@ -76,9 +76,9 @@ func (s *Service) StartWebhook() {
 		posters.Wait()
 	}
 	running.Go(func() {
-		refusals, t := rate.Sometimes{Interval: time.Minute}, new(term)
+		refusals := rate.Sometimes{Interval: time.Minute}
 		for wait := auditEvery; syncx.Sleep(ctx, wait); {
-			err := s.postWhileHome(ctx, t, requests, &posters)
+			err := s.postWhileHome(ctx, requests, &posters)
 			if wait = auditEvery; rereads(err) {
 				wait = reattachWait
 			} else if why := s.refusal(ctx, err); why != nil {
@@ -89,7 +89,7 @@ func (s *Service) StartWebhook() {
 }
 
 // postWhileHome runs the hub, if that falls to this node, and posts its events until it stops. Its last requests may still be open then.
-func (s *Service) postWhileHome(ctx context.Context, t *term, requests *openRequests, posters *sync.WaitGroup) error {
+func (s *Service) postWhileHome(ctx context.Context, requests *openRequests, posters *sync.WaitGroup) error {
 	home := 0
 	if _, err := s.lookWithin(ctx, home, lookPatience); err != nil {
 		home = firstOf(s.look.CallWithin(ctx, struct{}{}, lookPatience), home)
@@ -101,8 +101,20 @@ func (s *Service) postWhileHome(ctx context.Context, t *term, requests *openRequ
 	defer context.AfterFunc(ctx, func() { h.stop(ctx.Err()) })()
 	p := newPoster(s.cfg, h.queue, requests)
 	posters.Go(func() { p.run(h.ctx) })
-	s.renew(h, p, t)
+	s.renew(h, p)
 	return context.Cause(h.ctx)
+}
+
+// renew lets a hub post only while its home has lately named it as the consumer's holder. A node that is cut off,
+// or wakes from a pause, must not post old events once the next hub's hold has ended.
+func (s *Service) renew(h *hub, p *poster) {
+	for ; h.ctx.Err() == nil; syncx.Sleep(h.ctx, renewEvery) {
+		own, _ := h.sub.Connection(h.home)
+		asked := time.Now()
+		if state, err := s.lookWithin(h.ctx, h.home, leaseFor); err == nil && own.Opened != 0 && state.Holder == own {
+			p.renewed.Store(&asked)
+		}
+	}
 }
 
 func (s *Service) lookWithin(ctx context.Context, shard int, patience time.Duration) (shardState, error) {
