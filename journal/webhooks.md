@@ -13,7 +13,7 @@ A live event waits for its repo's earlier ones. Tap has one process, and starts 
 | Every node, as one more client of the queue | The queue offers a late event to another client. Its second request could then reach the app after the repo's next event. |
 | **The hub's own node** | Chosen. Order, ids, shedding and saved acks are the channel's, and no event crosses the network twice. |
 
-Only the last was built. A hub posts under a lease of 3 s, renewed by reading that it still holds the consumer, and a new hub first waits that long.
+Only the last was built. A hub posts under a lease of 3 s, renewed by reading that it still holds the consumer, and a new hub first waited that long, until [the hold](tap-hold.md) covered it.
 So each new hub costs a pause of 3 s. A request that the app has already begun cannot be recalled, in Tap either.
 
 ## Bounds
