@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -119,10 +120,6 @@ func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (p
 	if req.Consumer.ID == 0 {
 		return n.readNews(ctx, s, req)
 	}
-	release, err := n.env.Pacer.Page(ctx)
-	if err != nil {
-		return page, err
-	}
 	current := false
 	read := func(v store.View) error {
 		h, err := v.Header()
@@ -131,11 +128,11 @@ func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (p
 		} else if !current && h.Changes.Head < max(req.Seen, req.From.Log) {
 			return errReplicaBehind
 		}
-		page, err = changelog.Read(v, h.Changes, req)
+		page, err = n.readPage(v, h.Changes, req)
 		return err
 	}
 	err = n.scrub.Committed(s, read)
-	if release(); errors.Is(err, errReplicaBehind) || errors.Is(err, changelog.ErrForked) { // It may lack the reader's timeline.
+	if errors.Is(err, errReplicaBehind) || errors.Is(err, changelog.ErrForked) { // It may lack the reader's timeline.
 		current = true
 		err = n.views.Current(ctx, s, read)
 	}
@@ -150,17 +147,17 @@ func (n *Node) readNews(ctx context.Context, s int, req changelog.Request) (page
 			return err
 		}
 		defer n.calls.newsTurns.Release(1)
-		release, err := n.env.Pacer.Page(ctx)
-		if err != nil {
-			return err
-		}
-		defer release()
 		h, err := v.Header()
 		if err == nil {
-			page, err = changelog.Read(v, h.Changes, req)
+			page, err = n.readPage(v, h.Changes, req)
 		}
 		return err
 	})
+	return page, err
+}
+
+func (n *Node) readPage(v store.View, log store.ChangeLog, req changelog.Request) (page changelog.Page, err error) {
+	n.env.Pool.Start(sched.Delivery, time.Time{}, func() { page, err = changelog.Read(v, log, req) })()
 	return page, err
 }
 

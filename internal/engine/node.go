@@ -12,7 +12,6 @@ import (
 	"net/netip"
 	"net/url"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -217,9 +216,6 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	}
 	n.openStreams()
 	close(n.wired)
-	for range runtime.GOMAXPROCS(0) / 2 {
-		n.wg.Go(func() { env.Pacer.Check(n.ctx.Done()) })
-	}
 	n.wg.Go(func() { memory.Watch(n.ctx) })
 	n.wg.Go(n.releaseFrames)
 	n.wg.Go(n.watchShards)

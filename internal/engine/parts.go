@@ -55,7 +55,7 @@ func (n *Node) wireReads() {
 	n.views = query.NewViews(n.cluster, n.scrub)
 	n.Service = query.New(query.Config{
 		Views: n.views, Moments: n.moments, Apps: apps, Labelers: n.cfg.Labelers, Positions: logPositions{n, sync.OnceValue(time.Now)}, Identities: n.identitiesOf,
-		Admit: n.env.Pacer.Query, FavourReaders: n.env.Pacer.FavourReaders, Overloaded: n.env.Pacer.Overloaded, Date: n.env.Wall.Agreed, Listing: n.hosts.Listing,
+		Admit: n.env.Pacer.Query, Overloaded: n.env.Pacer.Overloaded, Date: n.env.Wall.Agreed, Listing: n.hosts.Listing,
 	})
 }
 

@@ -4,9 +4,7 @@
 // letting much other work stand in front of it. One signal, the [Lateness] of live commits, steers one
 // share of the node, to which all bulk work is held in steps of about a millisecond.
 //
-//	Live commits       never wait, but take turns by age when there are too many (turns.go)
 //	Repairs            have cores of their own, and are never slowed
-//	Late commits       keep to the share, once they are many (backlog.go)
 //	Reads              are rationed only in an overload
 //	Loads that began   keep to the share (share.go), and end even in an overload
 //	New loads, upkeep  begin only while the share has room and the stream is on time
@@ -22,7 +20,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -47,16 +44,12 @@ type Pacer struct {
 	cores                      float64
 	repairCores, backfillCores *semaphore.Weighted
 	hurriedCores, queryCores   *semaphore.Weighted
-	pageCores                  *semaphore.Weighted
 	hurried                    atomic.Int32 // loads whose patience has ended
 	overdue                    atomic.Int32 // loads that have waited longWait for a core
 	window                     *semaphore.Weighted
 	windowSize                 int64
-	checks                     chan func() // see CheckAhead
-	turns                      *turns
 	cpu, link                  *bucket
-	starts, catchUps           *semaphore.Weighted
-	rush                       *rate.Limiter
+	starts                     *semaphore.Weighted
 	flowingAt                  atomic.Pointer[time.Time]
 
 	mu           sync.Mutex
@@ -80,15 +73,10 @@ func New() *Pacer {
 		backfillCores: semaphore.NewWeighted(max(2, cores*3/4)),
 		hurriedCores:  semaphore.NewWeighted(max(2, cores/2)),
 		queryCores:    semaphore.NewWeighted(max(1, cores/8)),
-		pageCores:     semaphore.NewWeighted(max(2, cores/4)),
-		checks:        make(chan func(), 4096),
-		turns:         newTurns(int(cores)),
 		windowSize:    max(4, cores) * int64(8*time.Millisecond),
 		cpu:           newBucket(),
 		link:          newBucket(),
 		starts:        semaphore.NewWeighted(1),
-		catchUps:      semaphore.NewWeighted(1),
-		rush:          rate.NewLimiter(rushRate, rushBurst),
 		lag:           gauge{quantile: 0.9, least: 1, memory: lagMemory},
 		ages:          map[string]*gauge{},
 		delays:        map[string]*gauge{},
@@ -131,12 +119,6 @@ func (p *Pacer) Overloaded() bool {
 // so an overloaded node gives them only an eighth of its cores.
 func (p *Pacer) Query(ctx context.Context) (release func(), err error) {
 	return p.ration(ctx, p.queryCores)
-}
-
-// Page admits a read of one page of a change log. Live changes reach consumers this way too, and a
-// page's work is bounded, so pages never queue behind queries. An overloaded node gives them a quarter of its cores.
-func (p *Pacer) Page(ctx context.Context) (release func(), err error) {
-	return p.ration(ctx, p.pageCores)
 }
 
 func (p *Pacer) ration(ctx context.Context, cores *semaphore.Weighted) (release func(), err error) {

@@ -8,8 +8,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// A request that waits for the identities' load looks this often, and a core loads about so many meanwhile.
-const loadPoll, loadedPerPoll = 50 * time.Millisecond, 50_000
+// A request that waits for the identities' load looks this often.
+const loadPoll = 50 * time.Millisecond
 
 // Identity is the key and host that the mirror holds for a DID.
 type Identity struct {
@@ -28,7 +28,6 @@ func identityOf(did string, id store.Identity) Identity {
 // Identities returns what a replica's disk holds for each DID, or the zero
 // Identity. It may be out of date by up to [MostStale].
 func (q *Service) Identities(ctx context.Context, dids []string) ([]Identity, error) {
-	q.cfg.FavourReaders(len(dids))
 	ids := make([]Identity, len(dids))
 	// What is in memory is answered on this goroutine. On a busy node, one for
 	// each shard would wait far longer for a core than it needs it.
@@ -68,7 +67,6 @@ func (q *Service) Identities(ctx context.Context, dids []string) ([]Identity, er
 func (q *Service) readIdentities(ctx context.Context, s int, dids []string) (ids []Identity, err error) {
 	cache := q.cfg.Identities(s)
 	for !cache.Admits(len(dids)) {
-		q.cfg.FavourReaders(loadedPerPoll) // The load needs the cores.
 		if !syncx.Sleep(ctx, loadPoll) {
 			return nil, context.Cause(ctx)
 		}

@@ -31,9 +31,8 @@ type Config struct {
 	Apps []AppRef
 	// Labelers are those whose labels reads give.
 	Labelers []string
-	// Admit makes an export yield to the stream, and FavourReaders makes backfill yield to so many cheap ones.
-	Admit         func(context.Context) (release func(), err error)
-	FavourReaders func(count int)
+	// Admit makes an export yield to the stream.
+	Admit func(context.Context) (release func(), err error)
 	// Overloaded reports whether commits are so late that reads must yield to them.
 	Overloaded func() bool
 	// Positions are those of the apps' logs.

@@ -18,7 +18,8 @@ var statusesOf = map[Order][]orders.Status{
 	Hide: {orders.Blocked}, Unhide: {orders.Unblocked},
 }
 
-// eachOrdered is eachInTurn for a step that returns orders. Their rows go into the log with the repo's state.
+// eachOrdered is each for a step that returns orders. Their rows go into the log with the repo's state.
+// It calls queued once no later step can come before these.
 func (l *Leader) eachOrdered(ctx context.Context, dids []string, step func(i int, r *repo) []orders.Order, queued func()) error {
 	if err := l.CheckStarted(); err != nil || len(dids) == 0 {
 		return err
@@ -47,7 +48,7 @@ func (l *Leader) eachOrdered(ctx context.Context, dids []string, step func(i int
 
 // lastOrder ends the leader if it fails.
 func (r *repo) lastOrder(topic orders.Topic) orders.Order {
-	r.l.fail(r.l.log.Wait(r.l.ctx, r.last))
+	r.l.fail(r.await(r.last))
 	o, err := r.l.view.Order(orders.Key{Topic: topic, Name: r.DID})
 	r.l.fail(err)
 	return o

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -16,12 +16,8 @@ import (
 // and working off an inbox would take nearly as long as filling it. The key is a guess, which the queue tests.
 
 // runFrames live commits are checked one after another, which takes about a millisecond. They share
-// one turn, and the signatures' code and tables stay in the core's cache.
+// one task, and the signatures' code and tables stay in the core's cache.
 const runFrames = 16
-
-// repairHeadStart is how much earlier than others a repo gets its turns while commits wait in its
-// inbox. Each step of a repair queues behind the repo's checks, so it would bear a busy node's lag many times over.
-const repairHeadStart = 2 * time.Second
 
 // checkHints is what those who queue a repo's commits may know of it.
 type checkHints struct {
@@ -60,11 +56,7 @@ func (l *Leader) checkInRuns(frames []firehose.Frame) (event func(i int) (_ *ver
 		check := func() {
 			ends[first/runFrames] = l.checkRun(frames[first:min(first+runFrames, len(frames))], events[first:])
 		}
-		if first == 0 {
-			waits = append(waits, sync.OnceFunc(func() { l.env.Pacer.Turn(frames[0].At, check) }))
-		} else {
-			waits = append(waits, l.env.Pacer.CheckAhead(frames[first].At, check))
-		}
+		waits = append(waits, l.env.Pool.Start(sched.Commits, frames[first].At, check))
 	}
 	return func(i int) (*verify.Event, time.Time) {
 		waits[i/runFrames]()
@@ -101,40 +93,28 @@ func (o checkHints) keyFor(ev *verify.Event) verify.Key {
 	return o.key
 }
 
-// skipsChecks reports whether a live event will be judged without them.
-func (r *repo) skipsChecks(ev *verify.Event) bool {
-	return ev.Rev <= r.Rev || r.Defers(ev) || r.awaitsLookup()
-}
-
-// awaitsLookup reports whether commits go to the inbox unchecked until a lookup has answered. The lookup's
-// own steps queue behind them, so they must not wait for turns.
+// awaitsLookup reports whether commits go to the inbox unchecked until a lookup has answered.
 func (r *repo) awaitsLookup() bool { return r.Distrusted > r.Answered }
 
-func (r *repo) headStart() time.Duration {
-	if r.Inbox > 0 && !r.catchUp.on {
-		return repairHeadStart
-	}
-	return 0
-}
-
-// checkAhead starts preparing ev. Call wait before using the outcome.
-func (l *Leader) checkAhead(ev *verify.Event, key verify.Key, arrived time.Time) (wait func()) {
+// checkAhead starts preparing an event of the inbox, which is older than any in the stream. Call wait before using the outcome.
+func (r *repo) checkAhead(ev *verify.Event) (wait func()) {
+	key, pool := r.Key, &r.l.env.Pool
 	if key == "" || ev.Kind != verify.KindCommit {
 		return func() {}
 	}
 	prepared := *ev // A repo that comes to skip the checks reads ev without waiting.
-	done := l.env.Pacer.CheckAhead(arrived, func() { prepared.Prepare(key) })
+	var done func()
+	if r.catchUp.late > 0 {
+		r.catchUp.late--
+		r.worker.StepAside()
+		done = pool.Start(sched.Chores, time.Time{}, func() { prepared.Prepare(key) })
+	} else {
+		check := sync.OnceFunc(func() { prepared.Prepare(key) }) // Whoever comes first does the work.
+		pool.Go(sched.Commits, time.Time{}, func(*sched.Worker) { check() })
+		done = check
+	}
 	return func() {
 		done()
 		*ev = prepared
 	}
-}
-
-// judge waits for a turn if the checks are still to be done.
-func (r *repo) judge(ev *verify.Event, from *actor.Stored, arrived time.Time) (v actor.Verdict) {
-	if from != nil || r.skipsChecks(ev) || ev.Prepared() || r.Key == "" {
-		return r.Judge(r.commitWorld(), ev, from)
-	}
-	r.l.env.Pacer.Turn(arrived.Add(-r.headStart()), func() { v = r.Judge(r.commitWorld(), ev, from) })
-	return v
 }

@@ -11,8 +11,8 @@ import (
 )
 
 // Commits that have waited in an inbox for longer than the promise are late whatever is done, so they must not make
-// others late. While the pacer allows, they are applied at once. Otherwise their repo catches up: a worker applies its
-// inbox a page at a time, within the share of bulk work, and its new commits join the inbox unchecked.
+// others late. Their repo catches up: a goroutine applies its inbox a page at a time, with the checks among
+// the pool's chores, and its new commits join the inbox unchecked.
 // Nothing of that is stored. A successor finds the review still due.
 
 const (
@@ -23,8 +23,8 @@ const (
 // catchUp is a repo's part in that.
 type catchUp struct {
 	on bool
-	// allowed is how many frames its review may take now.
-	allowed int
+	// allowed is how many frames its review may take now, and late how many of those are chores.
+	allowed, late int
 }
 
 // mayReview returns those of the inbox's next frames that a review may take now.
@@ -33,7 +33,7 @@ func (r *repo) mayReview(rows []store.InboxRow) []store.InboxRow {
 	if c.on {
 		frames = min(frames, c.allowed)
 		c.allowed -= frames
-	} else if r.isBacklog(rows[0].Frame) && !r.l.env.Pacer.MayRush(frames) {
+	} else if r.isBacklog(rows[0].Frame) {
 		*c, frames = catchUp{on: true}, 0
 		r.holds++
 		if q := &r.l.backlog.inboxes; q.add(r.DID, catchUpWorkers) {
@@ -75,16 +75,13 @@ func (l *Leader) catchUpInbox(did string) error {
 	_, err := l.call(did, func(r *repo) { owed = int(r.Inbox) })
 	for owed > 0 && err == nil {
 		page := min(owed, inboxPage)
-		if err := l.env.Pacer.CatchUp(l.ctx, page); err != nil {
-			return err
-		}
 		_, err = l.call(did, func(r *repo) {
 			w := l.world()
 			// An inbox that overflowed would cost a fetch.
 			if w.LookupQueued, owed = true, owed-page; r.Next(w) != actor.ReviewInbox || r.InboxBytes > actor.MaxInboxBytes*7/8 {
 				owed = 0
 			}
-			r.catchUp.allowed = max(int(r.Inbox)-owed, 0)
+			r.catchUp.allowed, r.catchUp.late = max(int(r.Inbox)-owed, 0), page
 		})
 	}
 	return err

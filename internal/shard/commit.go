@@ -15,7 +15,7 @@ import (
 func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
 	if err := r.l.changes.CheckCommit(v.Commit); err != nil {
 		return err
-	} else if err := r.l.log.Wait(r.l.ctx, r.barrier); err != nil {
+	} else if err := r.await(r.barrier); err != nil {
 		return err
 	}
 	ops, err := r.withRefusedOld(v.Ops)
@@ -42,7 +42,7 @@ func (r *repo) tell(task actor.Task) {
 	if task == actor.TellIdentity {
 		kind = app.Identity
 	}
-	err := r.l.log.Wait(r.l.ctx, r.barrier)
+	err := r.await(r.barrier)
 	if err == nil {
 		err = r.apply(change.Describe(kind, r.DID, &r.State), nil, func(app uint32) bool { return r.Loaded() && r.HasSeen(app) },
 			func(p *change.Prepared, _ actor.World) {

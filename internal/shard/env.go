@@ -38,6 +38,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/hoststream"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/pace"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
 	"github.com/larkfeed/atmirror/internal/staleness"
@@ -84,6 +85,7 @@ type Env struct {
 	OnDamage func(shard int, did string, err error)
 
 	Pacer   *pace.Pacer
+	Pool    sched.Pool
 	Stats   Stats
 	Wall    clock.Wall
 	Spacing entry.Spacing

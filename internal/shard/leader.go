@@ -54,7 +54,6 @@ type Leader struct {
 	refiltering   refiltering
 	stored        *stored
 	states        *store.StateCache
-	runner        syncx.Runner         // of the repos' queues
 	consumers     *changelog.Consumers // guarded by the log's lock
 	acked         ackedPast
 	logAge        logAge

@@ -1,39 +1,33 @@
 package shard
 
 import (
-	"context"
 	"errors"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
-// message is one step of a repo's actor. step may change the repo and add to
-// its writes; done is called once those are in the log, or never will be.
-type message struct {
-	step func(*repo)
-	done func(last *entry.Ticket)
-}
-
 // repo is a repo's queue, and its state while that differs from the store's.
-// It has a goroutine only while it has messages.
 type repo struct {
 	actor.Repo
 	l *Leader
 
 	// Guarded by l.mu.
-	queue   []message
-	running bool
+	queue   []queued
+	running bool // it has messages, or is handling one
+	working bool // a goroutine has taken the queue
+	offered bool // to the pool's lane for commits, since a goroutine last had it
 	hints   checkHints
 
 	// The rest belongs to the goroutine, or to l.mu while there is none.
+	worker  *sched.Worker // nil unless the goroutine is the pool's
 	read    bool
 	saved   entry.State
 	last    *entry.Ticket   // of the last write to the log
@@ -50,126 +44,6 @@ type repo struct {
 	missed  atp.Rev // the oldest that its last waiting event shows it to lack
 
 	rewritten map[string]bool // paths written during a fold; nil without one
-}
-
-// send queues a message.
-func (l *Leader) send(did string, m message) {
-	if r := l.enqueue(did, m); r != nil {
-		l.runner.Go(r.run)
-	}
-}
-
-// enqueue returns the repo if its queue was idle, and the caller must then run it.
-func (l *Leader) enqueue(did string, m message) *repo {
-	l.mu.Lock()
-	if l.stopped {
-		l.mu.Unlock()
-		m.done(nil)
-		return nil
-	}
-	defer l.mu.Unlock()
-	r := l.repos[did]
-	if r == nil {
-		r = &repo{l: l}
-		r.DID, r.saved.Cache = did, l.states
-		l.repos[did] = r
-	}
-	if r.queue = append(r.queue, m); r.running {
-		return nil
-	}
-	r.running = true
-	l.wg.Add(1)
-	return r
-}
-
-// isRunning reports whether a repo's queue is at work.
-func (l *Leader) isRunning(did string) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	r := l.repos[did]
-	return r != nil && r.running
-}
-
-// call runs step on a repo's queue. It returns the entry after which the store
-// shows the outcome.
-func (l *Leader) call(did string, step func(*repo)) (*entry.Ticket, error) {
-	done := make(chan *entry.Ticket, 1)
-	// An idle queue is run by the caller, who would only wait. A first load makes five calls.
-	if r := l.enqueue(did, message{step, func(t *entry.Ticket) { done <- t }}); r != nil {
-		r.runFirst()
-	}
-	t := <-done
-	if l.ctx.Err() != nil {
-		return nil, entry.ErrStopped
-	}
-	return t, nil
-}
-
-// each runs step for many repos at once, and returns when all is applied.
-func (l *Leader) each(ctx context.Context, dids []string, step func(i int, r *repo)) error {
-	return l.eachInTurn(ctx, dids, step, func() {})
-}
-
-// eachInTurn is each, and calls queued once no later step can come before these.
-func (l *Leader) eachInTurn(ctx context.Context, dids []string, step func(i int, r *repo), queued func()) error {
-	if err := l.CheckStarted(); err != nil || len(dids) == 0 {
-		return err
-	}
-	l.expectStates(dids)
-	var wg sync.WaitGroup
-	wg.Add(len(dids))
-	done := func(*entry.Ticket) { wg.Done() }
-	for i, did := range dids {
-		l.send(did, message{func(r *repo) { step(i, r) }, done})
-	}
-	queued()
-	wg.Wait()
-	if l.ctx.Err() != nil {
-		return entry.ErrStopped
-	}
-	return l.log.Settle(ctx)
-}
-
-func (r *repo) run() {
-	for messages := r.dequeue(math.MaxInt); len(messages) > 0; messages = r.dequeue(math.MaxInt) {
-		r.handleAll(messages)
-	}
-}
-
-// runFirst handles one message, and leaves any others to a goroutine.
-func (r *repo) runFirst() {
-	r.handleAll(r.dequeue(1))
-	if more := r.dequeue(math.MaxInt); len(more) > 0 {
-		r.l.runner.Go(func() {
-			r.handleAll(more)
-			r.run()
-		})
-	}
-}
-
-// dequeue returns the next messages, up to n. If there are none, the queue is idle again.
-func (r *repo) dequeue(n int) (messages []message) {
-	l := r.l
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if r.Loaded() || r.Fetching {
-		r.hints = r.look()
-	}
-	if n < len(r.queue) {
-		messages, r.queue = r.queue[:n], r.queue[n:]
-	} else if messages, r.queue = r.queue, nil; len(messages) == 0 {
-		r.running = false
-		r.retireLocked()
-		l.wg.Done()
-	}
-	return messages
-}
-
-func (r *repo) handleAll(messages []message) {
-	for _, m := range messages {
-		r.handle(m.step)
-		m.done(r.last)
-	}
 }
 
 func (r *repo) handle(step func(*repo)) {
@@ -267,7 +141,15 @@ func (r *repo) settle() error {
 	if err := r.save(nil); err != nil {
 		return err
 	}
-	return r.l.log.Wait(r.l.ctx, r.last)
+	return r.await(r.last)
+}
+
+// await returns once t, which may be nil, is applied.
+func (r *repo) await(t *entry.Ticket) error {
+	if t != nil && !t.Done() {
+		r.worker.StepAside()
+	}
+	return r.l.log.Wait(r.l.ctx, t)
 }
 
 // save appends the state, the repo's writes and p, which may be nil, to the log

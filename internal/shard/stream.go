@@ -25,9 +25,9 @@ func (e *Env) streamRoom() int64 {
 	return min(max(share, verify.MaxFrameBytes), 64<<20)
 }
 
-// reposInHand can be at work in that room. A frame that only joins a busy repo's
+// reposInHand can wait for the pool, or in it, in that room. A frame that only joins a busy repo's
 // queue counts for its size, so that one repo working through its inbox does not hold up the others.
-const reposInHand = 64
+const reposInHand = 256
 
 // stream feeds one source's frames to the shard's repos and moves its cursor.
 type stream struct {
@@ -149,7 +149,7 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 		if err := room.Acquire(l.ctx, weight); err != nil {
 			return err
 		}
-		l.send(ev.DID, message{func(r *repo) {
+		l.sendLive(ev.DID, f.At, message{func(r *repo) {
 			if sampled {
 				r.noteAge(s.source.Origin, ev.Rev, f.At)
 			}
@@ -270,7 +270,7 @@ func (r *repo) takeCommit(w actor.World, ev *verify.Event, f firehose.Frame) act
 
 // offer judges a commit, and applies it if it may be.
 func (r *repo) offer(ev *verify.Event, from *actor.Stored, arrived time.Time) actor.Outcome {
-	v := r.judge(ev, from, arrived)
+	v := r.Judge(r.commitWorld(), ev, from)
 	switch v.Outcome {
 	case actor.Ignore:
 		if r.deletesWait(ev) {
@@ -348,7 +348,7 @@ scan:
 					continue
 				}
 				if c, err := ev.Commit(); err == nil {
-					next, checked[i] = c, r.l.checkAhead(ev, r.Key, time.Now().Add(-r.headStart()))
+					next, checked[i] = c, r.checkAhead(ev)
 				}
 			}
 		}

@@ -38,7 +38,7 @@ func (l *Leader) TakeFromHosts(ctx context.Context, frames []hoststream.Frame) (
 		}
 		dids, steps = append(dids, ev.DID), append(steps, func(r *repo) { uses[i] = r.takeFromHost(f, ev, arrived) })
 	}
-	err := l.each(ctx, dids, func(i int, r *repo) { steps[i](r) })
+	err := l.eachLive(ctx, dids, arrived, func(i int, r *repo) { steps[i](r) })
 	return uses, err
 }
 

@@ -1,0 +1,92 @@
+package sched
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// fill has every worker but one wait for good, and the last until release is called.
+func fill(t *testing.T, p *Pool) (release func()) {
+	last := make(chan struct{})
+	p.Go(Commits, time.Time{}, func(*Worker) { <-last })
+	for range p.size - 1 {
+		p.Go(Commits, time.Time{}, func(*Worker) { <-t.Context().Done() })
+	}
+	return func() { close(last) }
+}
+
+func TestAPoolRunsTheOldestFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p Pool
+		var order []int
+		release := fill(t, &p)
+		for i, age := range []time.Duration{1, 3, 2, 3} {
+			p.Go(Commits, time.Now().Add(-age), func(*Worker) { order = append(order, i) })
+		}
+		synctest.Wait()
+		require.Empty(t, order, "the pool is full")
+		require.LessOrEqual(t, p.size, max(1, runtime.GOMAXPROCS(0)-1))
+		release()
+		synctest.Wait()
+		require.Equal(t, []int{1, 3, 2, 0}, order)
+	})
+}
+
+func TestNoLaneStarvesAndCommitsGetTheMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p Pool
+		var order []Lane
+		release := fill(t, &p)
+		for range 2000 {
+			for lane := range lanes {
+				p.Go(lanes-1-lane, time.Time{}, func(*Worker) { order = append(order, lanes-1-lane) })
+			}
+		}
+		release()
+		synctest.Wait()
+		var turns [lanes]int
+		for _, lane := range order[:1600] {
+			turns[lane]++
+		}
+		require.InDeltaSlice(t, []int{1200, 300, 100}, turns[:], 5)
+	})
+}
+
+func TestTasksThatWaitDoNotHoldUpThePool(t *testing.T) {
+	for name, stepAside := range map[string]bool{"announced": true, "hung": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const tasks = 100
+				var p Pool
+				var begun atomic.Int32
+				var ended sync.WaitGroup
+				end := make(chan struct{})
+				for range tasks {
+					ended.Add(1)
+					p.Go(Commits, time.Now(), func(w *Worker) {
+						if begun.Add(1); stepAside {
+							w.StepAside()
+						}
+						<-end
+						ended.Done()
+					})
+				}
+				if !stepAside {
+					time.Sleep(tasks * stuckSlices * slice)
+				}
+				synctest.Wait()
+				require.EqualValues(t, tasks, begun.Load())
+				close(end)
+				ended.Wait()
+				synctest.Wait()
+				require.Empty(t, p.workers)
+			})
+		})
+	}
+}
