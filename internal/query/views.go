@@ -43,7 +43,7 @@ func NewViews(c *cluster.Cluster, s *scrub.Service) *Views {
 func (vs *Views) Recall() { vs.recall.Fire() }
 
 // barriers is how a replica's last barriers went, as times since the node started.
-type barriers struct{ passed, lagsUntil atomic.Int64 }
+type barriers struct{ passed, lagsUntil, renewed atomic.Int64 }
 
 func (vs *Views) barriersOf(s int) *barriers { return &vs.barriers[s] }
 
@@ -105,6 +105,19 @@ func (vs *Views) keepUp(ctx context.Context, s int) error {
 	return vs.barrier(ctx, s)
 }
 
+// renewEarly passes the next barrier beside the reads of a busy shard's tail, so that no live change waits for it.
+func (vs *Views) renewEarly(ctx context.Context, s int) {
+	const early = barrierEvery / 4
+	b := vs.barriersOf(s)
+	if passed := b.passed.Load(); time.Since(vs.started)-time.Duration(passed) > barrierEvery-early && b.renewed.Swap(passed) != passed {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), early)
+			defer cancel()
+			_ = vs.barrier(ctx, s) // After a failure keepUp makes its own.
+		}()
+	}
+}
+
 // keptUp reports whether this replica has all that was committed over MostStale ago.
 func (vs *Views) keptUp(s int) bool {
 	return time.Since(vs.started)-time.Duration(vs.barriersOf(s).passed.Load()) < barrierEvery && !vs.cluster.Replicas().Stalled()
@@ -125,6 +138,7 @@ func (vs *Views) Await(ctx context.Context, s int, wait time.Duration, read func
 	if err := vs.keepUp(ctx, s); err != nil {
 		return err
 	}
+	vs.renewEarly(ctx, s)
 	timeout := time.NewTimer(wait)
 	defer timeout.Stop()
 	for {
