@@ -2,7 +2,8 @@
 //
 // A frame from the stream (stream.go), a row of a listing (listing.go), a timer
 // (timers.go) and each step of a fetch (package resync) all become messages to the
-// repo's queue (repo.go). There the actor judges them, the apps run on what it
+// repo's queue (queue.go), which runs on the node's pool.
+// There the actor judges them, the apps run on what it
 // accepts (package change), and the new state and the apps' rows are appended
 // together to the shard's open log entry (package entry).
 //

@@ -57,6 +57,7 @@ func (r *repo) withOld(ops []atp.Op) (_ change.Ops, release func(), _ error) {
 	if held != nil && budget.bytes.TryAcquire(cost) {
 		return change.OpsOf(held), release, nil
 	}
+	r.worker.StepAside()
 	return r.readingOld(ops), release, budget.bytes.Acquire(r.l.ctx, cost)
 }
 

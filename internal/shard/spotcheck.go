@@ -64,6 +64,7 @@ func (r *repo) checkOldKey(w actor.World) {
 	ctx, cancel := context.WithTimeout(l.ctx, spotTimeout)
 	defer cancel()
 	l.env.Stats.Lookups.Add(1)
+	r.worker.StepAside()
 	if doc, err := l.env.Resolver.Resolve(ctx, r.DID, true); err != nil {
 		l.directory.spot.fail()
 	} else if doc.Key != r.Key {
