@@ -113,7 +113,7 @@ func (r *Reader) Sum(ctx context.Context, keys [][]byte) ([]int64, error) {
 	}
 	defer claim.Add(-size)
 	shares, err := watched(ctx, r.q.gate, r.q.allShards, func(ctx context.Context) ([][]int64, error) {
-		return r.q.calls.sum.CallAll(ctx, countRequest{ref, keys, ask})
+		return r.q.shares(ctx, countRequest{ref, keys, ask})
 	})
 	if err != nil {
 		return nil, err

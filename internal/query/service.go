@@ -58,8 +58,9 @@ type Service struct {
 	turns   *turns
 	passes  atomic.Uint64
 
-	rankings *rankings
-	versions sync.Map // app name -> chosenVersion
+	sumBatches sumBatches
+	rankings   *rankings
+	versions   sync.Map // app name -> chosenVersion
 }
 
 // calls are the reads that nodes make of each other's shards.

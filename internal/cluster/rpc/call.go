@@ -116,11 +116,16 @@ func (m *Method[Req, Resp]) CallAll(ctx context.Context, req Req) ([]Resp, error
 	if err := m.c.cluster.Await(ctx); err != nil {
 		return nil, err
 	}
-	b := batch[Req]{Slots: make([]int, m.c.cluster.Shards()), Reqs: []Req{req}}
-	for shard := range b.Slots {
-		b.Slots[shard] = shard
+	shards := make([]int, m.c.cluster.Shards())
+	for shard := range shards {
+		shards[shard] = shard
 	}
-	f := fanOut[Req, Resp]{Method: m, all: b}
+	return m.CallSome(ctx, shards, req)
+}
+
+// CallSome is CallAll for some shards. The result is in their order.
+func (m *Method[Req, Resp]) CallSome(ctx context.Context, shards []int, req Req) ([]Resp, error) {
+	f := fanOut[Req, Resp]{Method: m, all: batch[Req]{Slots: shards, Reqs: []Req{req}}}
 	if err := f.run(ctx); err != nil {
 		return nil, err
 	}
