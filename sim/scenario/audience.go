@@ -62,7 +62,11 @@ func (r *run) seekRate(ctx context.Context, d check.Demand, length time.Duration
 			}
 		}
 		lowest = min(lowest, d.Rate)
-		search.note(met, unanswered > 0.05 || fig[name+"_p50_s"] > within)
+		swamped := unanswered > 0.05 || fig[name+"_p50_s"] > within
+		if swamped && d.Rate == search.least {
+			return
+		}
+		search.note(met, swamped)
 	}
 }
 

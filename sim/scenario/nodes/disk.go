@@ -64,7 +64,7 @@ func (n *Node) BoundCache(ctx context.Context, limit int64) (most int64, err err
 		for syncx.Sleep(ctx, every) {
 			u := n.Usage()
 			held := u.RSS + u.Read + u.Written - before.Read - before.Written
-			if most = max(most, held); held > max(limit*7/8, u.RSS+limit/32) { // More comes in while they are dropped.
+			if most = max(most, held); held > max(limit*3/4, u.RSS+limit/32) { // More comes in while they are dropped.
 				break
 			}
 		}
