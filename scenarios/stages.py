@@ -28,7 +28,10 @@ def scrape(log: pathlib.Path) -> Counts:
             text = reply.read().decode()
     except OSError:
         return {}
-    return {name: float(value) for name, value in re.findall(r"^((?:atmirror_stage|atmirror_commits|process_cpu)\S+) (\S+)$", text, re.M)}
+    return {
+        name: float(value)
+        for name, value in re.findall(r"^((?:atmirror_stage|atmirror_commits|process_cpu)\S+) (\S+)$", text, re.MULTILINE)
+    }
 
 
 def watch(run: subprocess.Popen[bytes], folder: pathlib.Path) -> list[Counts]:
@@ -72,7 +75,9 @@ def report(intervals: list[Counts]) -> None:
     print(" " * 10 + "".join(f"{s:>9}" for s in STAGES))
     for name, row in rows.items():
         print(f"{name:10}" + "".join(f"{value:9.1f}" for value in row))
-    print(f"{total[commits]:.0f} commits, with {1e6 * total['process_cpu_seconds_total'] / total[commits]:.0f} µs of CPU each, backfill included")
+    print(
+        f"{total[commits]:.0f} commits, with {1e6 * total['process_cpu_seconds_total'] / total[commits]:.0f} µs of CPU each, backfill included"
+    )
 
 
 def main() -> int:
