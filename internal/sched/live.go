@@ -28,13 +28,15 @@ const (
 	slice = time.Millisecond
 	// A worker whose task has lasted so many slices, as in an app that hangs, no longer counts.
 	stuckSlices = 20
+	// While every core is at work, so many goroutines wait for one: the worker that resizing has displaced, and one more.
+	fewRunnable = 2
 )
 
-// Pool runs a node's live work on fewer goroutines than it has cores, oldest first. Go's scheduler has no order and
+// Pool runs a node's live work on about one goroutine for each core, oldest first. Go's scheduler has no order and
 // no priorities, so a backlog must wait here: in its run queues it would hold up Raft, pings and the stream's reader.
 //
-// Tasks may wait for the disk. So while some are queued and no goroutine lacks a core, the pool grows, and otherwise
-// it shrinks back. Callers bound how many tasks they have in hand. The zero value is ready, and an idle pool has no goroutine.
+// Tasks may wait for the disk. So while some are queued and no goroutine lacks a core, the pool grows, and once
+// several do it shrinks back. Callers bound how many tasks they have in hand. The zero value is ready, and an idle pool has no goroutine.
 type Pool struct {
 	mu      sync.Mutex
 	queues  [lanes]tasks
@@ -68,7 +70,7 @@ func (p *Pool) Go(lane Lane, since time.Time, run func(*Worker)) {
 	defer p.mu.Unlock()
 	if p.workers == nil {
 		cores := runtime.GOMAXPROCS(0)
-		p.workers, p.size = map[*Worker]struct{}{}, max(1, cores-max(1, cores/8))
+		p.workers, p.size = map[*Worker]struct{}{}, cores-cores/8
 	}
 	if len(p.queues[lane]) == 0 {
 		p.used[lane] = max(p.used[lane], p.turn) // An idle lane saves nothing up.
@@ -173,7 +175,7 @@ func (p *Pool) resize() {
 	}
 	if step := 1 + p.extra/4; p.queued > 0 && runnable[0].Value.Uint64() == 0 {
 		p.extra += step
-	} else {
+	} else if p.queued == 0 || runnable[0].Value.Uint64() > fewRunnable {
 		p.extra = max(0, p.extra-step)
 	}
 	p.ticking = false

@@ -31,7 +31,7 @@ func TestAPoolRunsTheOldestFirst(t *testing.T) {
 		}
 		synctest.Wait()
 		require.Empty(t, order, "the pool is full")
-		require.LessOrEqual(t, p.size, max(1, runtime.GOMAXPROCS(0)-1))
+		require.LessOrEqual(t, p.size, runtime.GOMAXPROCS(0))
 		release()
 		synctest.Wait()
 		require.Equal(t, []int{1, 3, 2, 0}, order)
