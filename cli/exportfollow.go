@@ -22,8 +22,8 @@ type followFlags struct {
 }
 
 func (c *exportCmd) follow(ctx context.Context, out io.Writer, logs logOutput) error {
-	if c.Every < 0 || c.Keep < 0 {
-		return usageError{errors.New("--every and --keep cannot be negative")}
+	if cmp.Or(c.Every, lake.DefaultEvery) < 100*time.Millisecond || cmp.Or(c.Keep, lake.DefaultKeep) < time.Second {
+		return usageError{errors.New("--every must be at least 100ms, and --keep at least 1s")}
 	}
 	clean := filepath.Abs
 	if bucket.IsAddress(c.Dir) {

@@ -312,3 +312,61 @@ func BenchmarkLake(b *testing.B) {
 		})
 	}
 }
+
+func TestAnErasureLeavesTheLakeWhateverCameBefore(t *testing.T) {
+	t.Parallel()
+	l := startLaked(t, sim.Config{Seed: 4, Repos: sim.ReposConfig{Count: 10, MaxRecords: 100}}, 1, "--feed-keep", "2s")
+	follower := l.follow(1)
+	l.await("the first load", l.compare)
+	did := func(repo int) string { l.excluded[l.net.Repo(repo).DID()] = true; return l.net.Repo(repo).DID() }
+	for _, repo := range []int{1, 5} {
+		l.run("hide", did(repo))
+		l.run("untrack", did(repo+1))
+		require.NoError(t, l.net.Inject(sim.Fault{Kind: "delete", Repo: fmt.Sprint(repo + 2)}))
+	}
+	l.await("those accounts to leave the view", l.compare)
+	erase := func(first int) { l.run("erase", "--no-wait", did(first), did(first+1), did(first+2), did(first+3)) }
+	awaitErased := func(first int) {
+		for repo := first; repo < first+4; repo++ {
+			l.await(fmt.Sprint("repo ", repo, " to leave the files"), l.erasedLeft(did(repo)))
+		}
+	}
+	erase(1)
+	awaitErased(1)
+
+	require.NoError(t, follower.Stop(syscall.SIGTERM))
+	erase(5)
+	l.awaitReply(l.nodes[0], "/v1/consumers", `"lapsed":true`)
+	l.follow(1)
+	awaitErased(5)
+	require.NoError(t, l.compare())
+}
+
+// BenchmarkLakeAge gives the view's greatest age with the default flags, before and after a kill at the worst moment.
+func BenchmarkLakeAge(b *testing.B) {
+	l := startLaked(b, sim.Config{Seed: uint64(time.Now().Unix()), Traffic: steady(2000), Repos: sim.ReposConfig{Count: 1000, MaxRecords: 200, Active: 1000}}, 1)
+	l.awaitLoad()
+	cmd := l.followCommand()
+	follower := testenv.Start(b, cmd)
+	l.awaitReply(l.nodes[0], "/v1/consumers", allAcked)
+	stop := l.play()
+	oldest := func(within time.Duration) (seconds float64) {
+		for end := time.Now().Add(within); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
+			var consumers []struct {
+				Behind float64 `json:"behind_seconds"`
+			}
+			_, reply := l.call(l.nodes[0], "GET", "/v1/consumers", "")
+			require.NoError(b, json.Unmarshal([]byte(reply), &consumers))
+			seconds = max(seconds, consumers[0].Behind)
+		}
+		return seconds
+	}
+	const healthy = 2*lake.DefaultEvery - 2*time.Second
+	b.ReportMetric(oldest(healthy), "s-old")
+	_ = follower.Stop(syscall.SIGKILL)
+	b.ReportMetric((cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()).Seconds()/healthy.Seconds(), "cores")
+	testenv.Start(b, l.followCommand())
+	b.ReportMetric(oldest(30*time.Second), "s-old-after-kill")
+	stop()
+	l.await("the view to match the network", l.compare)
+}

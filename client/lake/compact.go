@@ -29,7 +29,7 @@ func (s *session) keepCompacting() {
 			s.background.Go(func() {
 				if err := s.compact(c); err != nil && s.ctx.Err() == nil {
 					s.follower.Logger.Warn("a compaction has failed, and will be tried again", "err", err)
-					syncx.Sleep(s.ctx, s.Every)
+					syncx.Sleep(s.ctx, s.renewEvery())
 				}
 				done <- c.partition
 			})

@@ -67,6 +67,26 @@ func TestAFolderThatIsSomethingElsesIsRefused(t *testing.T) {
 	}
 }
 
+func TestAMistakenFirstStartDoesNotBindTheFolder(t *testing.T) {
+	t.Parallel()
+	m := startMirror(t, testenv.Rand(t))
+	right := quiet(m, t.TempDir())
+	mistaken := right
+	mistaken.Consumer = "no such name"
+	require.Error(t, mistaken.Run(t.Context()))
+	catchUp(t, right, m)
+}
+
+func TestAMissingFileIsReported(t *testing.T) {
+	t.Parallel()
+	var log strings.Builder
+	s := idleSession(t, t.TempDir())
+	s.follower.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	require.NoError(t, s.commit(s.ctx, func(next *manifest) { next.Files = []file{{Name: fileName(recordsDir, 1, 1)}} }))
+	require.NoError(t, s.sweep(0))
+	require.Contains(t, log.String(), fileName(recordsDir, 1, 1))
+}
+
 // careless is a store that ignores the condition of a write.
 type careless struct{ store }
 
@@ -84,7 +104,7 @@ func idleSession(t testing.TB, dir string) *session {
 	require.NoError(t, prepare(t.Context(), folder(dir)))
 	last, err := readNewest(t.Context(), folder(dir))
 	require.NoError(t, err)
-	s := &session{writer: newWriter(Sink{Keep: time.Hour}, &sink.Follower{}, folder(dir), fullSize), term: last.Number + 1}
+	s := &session{writer: newWriter(Sink{Keep: time.Hour}, &sink.Follower{Logger: slog.Default()}, folder(dir), fullSize), term: last.Number + 1}
 	s.ctx, s.cancel = context.WithCancelCause(t.Context())
 	s.state.Store(&last)
 	require.NoError(t, s.commit(s.ctx, func(*manifest) {}))

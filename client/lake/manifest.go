@@ -92,12 +92,14 @@ func (f file) hasTombstones() bool { return strings.HasPrefix(f.Name, deletesDir
 
 // fileName is unique, since a term is the number of the manifest that began a session. None is a part of another.
 func fileName(dir string, term, count int64) string {
-	return fmt.Sprintf("%s/f%d-%d%s", dir, term, count, extension)
+	// A query looks for each name in the sorted list of all. An initial that is nowhere else lets it skip most of that.
+	const initials = "bcdfghijklmnosvwxyz"
+	return fmt.Sprintf("%s/%c%d-%d%s", dir, initials[count%int64(len(initials))], term, count, extension)
 }
 
 // termOf also takes the name of a partial file.
 func termOf(name string) (term int64, ok bool) {
-	_, err := fmt.Sscanf(path.Base(name), "f%d-%d"+extension, &term, new(int64))
+	_, err := fmt.Sscanf(path.Base(name), "%c%d-%d"+extension, new(rune), &term, new(int64))
 	return term, err == nil
 }
 
@@ -121,6 +123,7 @@ func (m *manifest) encode() ([]byte, error) {
 	for _, f := range m.Files {
 		names = append(names, path.Base(f.Name))
 	}
+	slices.Sort(names)
 	schema := parquet.NewSchema("manifest", parquet.Group{
 		"files": parquet.Optional(parquet.Group{strings.Join(names, " "): parquet.Leaf(parquet.BooleanType)}),
 		"state": parquet.JSON(),
@@ -195,5 +198,8 @@ func prepare(ctx context.Context, st store) error {
 func isForeign(name string) bool {
 	return !slices.Contains(allDirs, name) && name != "lost+found" && !strings.HasPrefix(path.Base(name), firstFile)
 }
+
+// isUnused reports whether no batch has been committed.
+func (m *manifest) isUnused() bool { return m.Layout == layout && strings.Join(m.Cursors, "") == "" }
 
 func (m *manifest) has(f file) bool { return slices.Contains(m.Files, f) }

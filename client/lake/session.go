@@ -44,6 +44,8 @@ func newWriter(s Sink, follower *sink.Follower, st store, sizes sizes) *writer {
 	return &writer{s, follower, st, sizes, table.Compression(s.Zstd), rand.Text()}
 }
 
+func (w *writer) renewEvery() time.Duration { return min(w.Every, DefaultEvery) }
+
 // session is one turn at writing the folder. It ends at the first commit that fails, since that may still take effect.
 type session struct {
 	*writer
@@ -72,14 +74,14 @@ func (w *writer) takeOver(ctx context.Context, node string) (*session, error) {
 		m, err := readNewest(ctx, w.store)
 		if err != nil {
 			return false, sink.Passing(err)
-		} else if m.Number == 0 {
+		} else if m.Number == 0 || m.isUnused() && w.checkOwn(m) != nil { // A start with a mistaken flag binds nobody.
 			if err := w.follower.CheckNew(ctx, node); err != nil {
-				if number, _ := newestNumber(ctx, w.store); number == 0 { // Otherwise the consumer is a rival's, which has just begun.
+				if number, _ := newestNumber(ctx, w.store); number == m.Number { // Otherwise the consumer is a rival's, which has just begun.
 					return false, err
 				}
 				return false, nil
 			}
-			m = manifest{Layout: layout, Consumer: w.Consumer, Collections: w.Collections, Cursors: []string{""}}
+			m.Layout, m.Consumer, m.Collections, m.Cursors = layout, w.Consumer, w.Collections, []string{""}
 		}
 		if m.Number != last.Number {
 			seen = time.Now()
@@ -95,7 +97,7 @@ func (w *writer) takeOver(ctx context.Context, node string) (*session, error) {
 	s.version.Store(last.Version)
 	s.state.Store(&last)
 	err = s.commit(ctx, func(next *manifest) {
-		if next.Writer, next.Lease = w.name, 2*w.Every+w.sizes.leaseSlack; len(next.Cursors) != w.follower.Workers {
+		if next.Writer, next.Lease = w.name, 2*w.renewEvery()+w.sizes.leaseSlack; len(next.Cursors) != w.follower.Workers {
 			next.Cursors = w.follower.Redivide(next.Cursors)
 		}
 	})
@@ -188,8 +190,8 @@ func (m *manifest) retire(old []file, replacements ...file) {
 
 // hold renews the lease while nothing else does.
 func (s *session) hold() {
-	wait := func() time.Duration { return time.Until(s.state.Load().At.Add(s.Every + s.sizes.leaseSlack/2)) }
-	for syncx.Sleep(s.ctx, min(wait(), s.Every)) {
+	wait := func() time.Duration { return time.Until(s.state.Load().At.Add(s.renewEvery() + s.sizes.leaseSlack/2)) }
+	for syncx.Sleep(s.ctx, min(wait(), s.renewEvery())) {
 		if wait() <= 0 {
 			_ = s.commit(s.ctx, func(*manifest) {}) // A failure ends the session.
 		}
@@ -212,6 +214,7 @@ func (s *session) keepSweeping() {
 // also if the session has been overtaken: a successor uses no file of this term that this session does not.
 func (s *session) sweep(before int64) error {
 	var names []string
+	earlier := s.state.Load()
 	for _, dir := range allDirs {
 		listed, err := s.store.list(s.ctx, dir)
 		if err != nil {
@@ -230,6 +233,13 @@ func (s *session) sweep(before int64) error {
 	}
 	for _, f := range m.Files {
 		needed[f.Name] = true
+	}
+	slices.Sort(names)
+	for _, f := range earlier.Files {
+		if _, listed := slices.BinarySearch(names, f.Name); !listed && needed[f.Name] {
+			s.follower.Logger.Error("a file is gone, so the view is wrong: put it back, or drop the consumer and give the export a new folder", "file", f.Name)
+			break
+		}
 	}
 	return s.store.remove(s.ctx, slices.DeleteFunc(names, func(name string) bool {
 		if number, ok := numberOf(name); ok {
