@@ -16,8 +16,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
-// fill commits some likes, 500 to a repo, and then deletes one in 256.
-func fill(b *testing.B, s *session, records int) {
+// fill commits some likes, 500 to a repo, and then deletes as many as a leaf may have.
+func fill(b testing.TB, s *session, records int) {
 	out, random := s.newOutput(s.ctx, ""), rand.New(rand.NewPCG(1, 2))
 	var deletes []client.Change
 	for repo := range records / 500 {

@@ -181,6 +181,22 @@ func TestEveryQueryGivesOneTrueStateWhileRivalsDieAndCompact(t *testing.T) {
 	require.Positive(t, deepest)
 }
 
+func TestAQueryNeverBuildsItsHashTableFromTheRecords(t *testing.T) {
+	t.Parallel()
+	duck, dir := testenv.FindDuckDB(t), t.TempDir()
+	s := idleSession(t, dir)
+	fill(t, s, 5000)
+	out := s.newOutput(s.ctx, "")
+	for i := range 50_000 {
+		out.addTombstone(fmt.Sprint("did:web:", i), "a.b.c", fmt.Sprint(i), tombstone{1, 1})
+	}
+	require.NoError(t, out.close())
+	require.NoError(t, s.commit(s.ctx, func(next *manifest) { next.Files = append(next.Files, out.files...) }))
+	plan, err := query(duck, dir, `EXPLAIN (FORMAT json) SELECT count(*) FROM records WHERE collection = 'app.bsky.feed.like'`)
+	require.NoError(t, err)
+	require.Equal(t, 2, strings.Count(plan, `"ANTI"`), plan)
+}
+
 func TestAQueryOpensOnlyTheFilesOfTheNewestManifest(t *testing.T) {
 	t.Parallel()
 	duck, dir, m := testenv.FindDuckDB(t), t.TempDir(), startMirror(t, testenv.Rand(t))

@@ -73,13 +73,16 @@ type Sink struct {
 //
 // DuckDB takes no list of files from a query. But it takes the columns of a set of files from the first, which is the newest
 // manifest, and evaluates typeof while it plans. So a manifest lists its files in a type, and a query opens no others.
+// The cardinality has it hold the tombstones in memory, and never the records.
 func View(folder string) string {
 	return strings.ReplaceAll(`CREATE OR REPLACE VIEW records AS SELECT r.did, r.collection, r.rkey, cid, record, cbor
 FROM (FROM 'lake/manifests/*.parquet' LIMIT 0) m
 RIGHT JOIN read_parquet('lake/records/*.parquet', filename = true) r ON false
-ANTI JOIN read_parquet('lake/deletes/*.parquet', filename = true) a ON contains(typeof(m.files), parse_filename(a.filename))
+ANTI JOIN read_parquet('lake/deletes/*.parquet', filename = true, explicit_cardinality = 1) a
+  ON contains(typeof(m.files), parse_filename(a.filename))
   AND a.did = r.did AND a.collection = '*' AND a.version > r.version
-ANTI JOIN read_parquet('lake/deletes/*.parquet', filename = true) d ON contains(typeof(m.files), parse_filename(d.filename))
+ANTI JOIN read_parquet('lake/deletes/*.parquet', filename = true, explicit_cardinality = 1) d
+  ON contains(typeof(m.files), parse_filename(d.filename))
   AND d.did = r.did AND d.collection = r.collection AND d.rkey = r.rkey AND d.version > r.version
 WHERE contains(typeof(m.files), parse_filename(r.filename)) AND r.collection <> '';
 `, "'lake/", "'"+literalPath.Replace(strings.TrimSuffix(folder, "/"))+"/")

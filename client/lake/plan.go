@@ -13,7 +13,7 @@ const (
 	// maxDepth ends the dividing of a partition that one huge repo fills.
 	maxDepth = 6
 	// A leaf is rewritten once it has a tombstone for so many rows. That trades the view's memory against writes.
-	rowsPerTombstone = 256
+	rowsPerTombstone = 1024
 	// Small files are merged once there are mergeFiles, and they make one that is mergeGrowth times the largest.
 	mergeFiles, mergeGrowth = 8, 4
 	// So many are merged before anything else, since the root can be full for hours after a first load.

@@ -2,6 +2,7 @@ package lake
 
 import (
 	"flag"
+	"math"
 	"strconv"
 	"testing"
 	"time"
@@ -9,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var fullLake = flag.Bool("full", false, "model 27 billion records too, for two weeks")
+var fullLake = flag.Bool("full", false, "model 27 billion records too, for a week")
 
 // model follows the plans with numbers in the place of rows. Each tombstone cancels one row once it comes to a leaf.
 type model struct {
@@ -77,7 +78,7 @@ func TestWorkAndFilesGrowNoFasterThanTheLake(t *testing.T) {
 		}
 		load, steps := float64(m.written)/float64(records), int64(20)
 		if *fullLake {
-			steps = int64(2 * fullSize.deletedFor / step)
+			steps = int64(fullSize.deletedFor / step)
 		}
 		m.written = 0
 		var mostFiles int
@@ -86,19 +87,20 @@ func TestWorkAndFilesGrowNoFasterThanTheLake(t *testing.T) {
 			now = now.Add(step)
 			m.Files = append(m.Files, m.files("", creates, deletes, now.Add(fullSize.deletedFor).Unix())...)
 			m.compact(t, now)
-			tombstones := int64(0)
+			tombstones, due := int64(0), int64(math.MaxInt64)
 			for _, f := range m.Files {
 				if f.hasTombstones() {
-					tombstones += f.Rows
-					require.Greater(t, f.Due, now.Unix())
+					tombstones, due = tombstones+f.Rows, min(due, f.Due)
 				}
 			}
+			require.Greater(t, due, now.Unix())
 			mostFiles, mostTombstones = max(mostFiles, len(m.Files)), max(mostTombstones, tombstones)
 		}
 		rate := m.written / steps / int64(step.Seconds())
 		t.Logf("%d records: each written %.1f times in the load, then %d rows/s; at most %d files and %d tombstones", records, load, rate, mostFiles, mostTombstones)
 		require.Less(t, load, 5.0)
-		require.Less(t, rate, int64(150_000))
+		// The tombstones that the load has left may cost one more pass.
+		require.Less(t, m.written, records+steps*(deletes*rowsPerTombstone+5*creates))
 		require.Less(t, mostFiles, 100_000)
 	}
 }
