@@ -26,6 +26,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
 	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -42,6 +43,8 @@ type memNode struct {
 }
 
 func didOf(shard int) string { return fmt.Sprintf("did:web:%d.test", shard) }
+
+func (*memNode) Stages() *stages.Times { return nil }
 
 func (n *memNode) Shards() int            { return len(n.shards) }
 func (n *memNode) ShardOf(did string) int { return int(did[len("did:web:")] - '0') }
