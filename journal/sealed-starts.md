@@ -68,13 +68,44 @@ Now it takes its predecessor's id, and is the oldest copy of that disk. Its hear
 ## Groups of two remain
 
 After `--dead-after` a node still loses its vote, so that a reboot in a long outage goes on. The copy and the old disk can then meet again. A start at a new address therefore also hears the learners, which keeps the copy from taking over while the third node is away.
-If the third node answers the copy, and is away again when the old disk starts, the write is still lost. That start hears just what a plain reboot hears, so only giving up pairs altogether would close it. It takes two bad disks of three.
+If the third node answers the copy, and is away again when the old disk starts, the write is still lost. That start hears just what a plain reboot hears, so only giving up pairs altogether would close it (`TestInAPairAnOldDiskBesideACopyLooksLikeAReboot`). It takes two bad disks of three.
+Refusing the copy does not help: at its original's address it is a reboot too. Nor does giving the third node its vote back first, since the old disk and the original both still name the pair.
+
+## A reboot beside a lost disk
+
+A wipe that overlapped another machine's reboot waited for `trust-disk` with all nodes up, since the rebooted disk was unproven.
+
+No rule can always go on there and always wait for an old disk. Let A be cut off, B and C confirm a write, and C be wiped. B on a copy from before that write leaves the same three disks as a plain reboot would, had the write never been made.
+
+| Option | |
+|---|---|
+| Wait, as before | One lost disk needs an operator. |
+| Believe every disk that is not empty | Within the guarantee, but it silently gives up every case of an old disk beside a lost one. |
+| Leave a mark on the disk at a clean stop | It is copied with the disk, and a power cut leaves none. |
+| Have peers remember each disk's count of syncs | New messages, and the count means nothing once an old disk has run for a while. |
+| **Believe it once it has heard every voter, unless something shows it to be old** | Chosen (`old.go`). |
+
+Three things show it: a later seal on its machine, a later run that a peer has met, and an entry that all replicas had, which heartbeats already name. The first two are noted on the disk, so that another reboot does not clear them.
+The node judges itself and says so in its answers. If each hearer judged, the empty node could act on B's answer before A's evidence had come.
+A leader may commit what it has not stored, so "all replicas have it" now stops at what the leader has applied. Otherwise its power cut would look like an old disk.
+
+**The price** is the story above, which used to wait: two bad disks of three, the old one on a machine without its seal, and the third node without news of it since the copy. It has none if it was cut off, or if it has rebooted too and the copy is from B's last run.
+Two old disks were never detected either. `TestALostDiskBesideAnOldOneLosesAWriteOnlyIfNothingShowsItToBeOld` has each case.
+
+## A hearing that a crash forgot
+
+`TestAShardThatIsBeingRebuiltOutlivesASecondFault` failed in 62 of 544 runs on crowded cores. A blank replica that had heard both voters, but had no entry yet, was not restored at a start. It was added anew, which dropped its hearing from the seal, and it then waited for the dead voter.
+My first guesses, a floor that a late answer had raised and a seal that named the wrong peer, were wrong. A dump of each replica's state at the failure showed it.
+
+Two other tests failed there only because a greeting's timeout had passed: 85 of 109 runs, and 4 of 99. The tests of `cluster` now run in virtual time. Each needs a process, since Pebble pools channels.
 
 ## The model
 
 `walkmodel_test.go` now has a spare node, moves, seals, machines that go back with their seals, copies that run beside their originals, and empty disks. After each walk the group must commit with all up, and after each of four stops.
 
-6,000 walks of 500 steps for each of three and five voters kept every write, and committed with all up. So did as many with a lost disk beside an old one, where the group may wait. The four stops run after the first 100 walks of each size.
+Reboots come at any time, and two more stops put one or all of them beside wipes. An old disk beside a lost one is one that its machine's seal shows.
+
+Before that, 6,000 walks of 500 steps for each of three and five voters kept every write, and committed with all up. So did as many with a lost disk beside an old one, where the group may wait. The four stops run after the first 100 walks of each size.
 The first such run had 14 failures:
 
 | Failures | Cause |

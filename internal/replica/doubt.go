@@ -61,20 +61,22 @@ type standing struct {
 	Forgot  bool // its log was damaged, and it has not caught up since
 	Commit  raftlog.Position
 
-	blank, sure bool // see blank.go; they travel as marks
+	// These travel beside it. See blank.go and old.go.
+	blank, credible bool
+	allHad          uint64
 }
 
 const (
 	markBlank = 1 << iota
-	markSure
+	markCredible
 )
 
 func (s standing) marks() (marks uint64) {
 	if s.blank {
 		marks |= markBlank
 	}
-	if s.sure {
-		marks |= markSure
+	if s.credible {
+		marks |= markCredible
 	}
 	return marks
 }
@@ -208,7 +210,7 @@ func (g *group) askNode(node uint64) {
 }
 
 func (g *group) standing() standing {
-	return standing{Term: g.hard.Term, Last: g.last, Members: g.members, Forgot: g.forgot(), Commit: g.lastCommitted(), blank: g.blank(), sure: g.sure()}
+	return standing{Term: g.hard.Term, Last: g.last, Members: g.members, Forgot: g.forgot(), Commit: g.lastCommitted(), blank: g.blank(), credible: g.credible(), allHad: g.allHad}
 }
 
 // answer tells a peer where this replica stands, even while it is in doubt itself: otherwise nodes
@@ -245,7 +247,8 @@ func (g *group) told(m *pb.Message) {
 	if g.doubt.over {
 		return
 	}
-	s.blank, s.sure = m.GetRejectHint()&markBlank != 0, m.GetRejectHint()&markSure != 0
+	s.blank, s.credible, s.allHad = m.GetRejectHint()&markBlank != 0, m.GetRejectHint()&markCredible != 0, m.GetCommit()
+	g.host.old.hearOfRun(Incarnation{m.GetTerm(), m.GetLogTerm()})
 	before, _ := g.toHear()
 	if first := g.doubt.standings[m.GetFrom()]; first.Run == s.Run && (first.Vouched || !s.Vouched) {
 		if s.Vouched = first.Vouched; first.Last.Before(s.Last) {
@@ -363,7 +366,7 @@ func (g *group) checkHeartbeat(m *pb.Message) {
 	if m.GetTerm() < g.hard.Term {
 		return
 	}
-	g.replicated.Store(m.GetIndex())
+	g.noteReplicated(m.GetIndex())
 	claim := raftlog.Position{Term: m.GetTerm(), Index: m.GetCommit()}
 	covers := func(p raftlog.Position) bool { return p.Term == claim.Term && p.Index >= claim.Index }
 	switch {

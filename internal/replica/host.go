@@ -60,6 +60,7 @@ type Host struct {
 
 	probed    syncx.Broadcast // fires when a probe is answered, and at every tick
 	roster    roster
+	old       oldness
 	seal      seal
 	gauges    gauges
 	fitness   fitnessGauge
@@ -111,7 +112,7 @@ func Open(cfg Config) (_ *Host, err error) {
 }
 
 func (h *Host) load() error {
-	if err := h.readBlank(); err != nil {
+	if err := errors.Join(h.readBlank(), h.readOld()); err != nil {
 		return err
 	}
 	id, unclaimed, err := loadIdentity(h.cfg)
