@@ -41,7 +41,7 @@ def watch(run: subprocess.Popen[bytes], folder: pathlib.Path) -> list[Counts]:
     while run.poll() is None:
         time.sleep(EVERY)
         now = [scrape(log) for log in sorted(folder.glob("node*.log"))]
-        if len(now) == len(before) and all(now + before):
+        if now and len(now) == len(before) and all(now + before):
             rise = {name: sum(b.get(name, 0) - a.get(name, 0) for a, b in zip(before, now, strict=True)) for name in now[0]}
             if min(rise.values()) >= 0:
                 intervals.append(rise)
