@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -82,6 +83,9 @@ func (l *Leader) catchUpInbox(did string) error {
 				owed = 0
 			}
 			r.catchUp.allowed, r.catchUp.late = max(int(r.Inbox)-owed, 0), page
+			if owed == 0 { // The review must come to its end even if frames stay, or it would be due again at once.
+				r.catchUp.allowed = math.MaxInt
+			}
 		})
 	}
 	return err
