@@ -17,7 +17,7 @@ All ran on four cores of a machine with a load of 170 to 470, several at a time.
 | record-2 | `live` stayed true for 52 s after the relay's last event, while nodes restarted. | A start found the relay's last event, and took it for a new one. | Fixed (`TestARestartIsNoNewEvent`). |
 | record-3 | `live` was true for 4 s while 29 repos were 100 s behind, just after a stop. | Lateness was measured at the relay's connection, and not where a shard reads again. | Reported, and `Stats.Replaying` is to cure it. Not run again. |
 | record-4 | `live` was true up to 44 s after the last event anywhere, while a backlog was applied. | By reading: with a host's own stream open, any applied commit counts as a flow of events. A reader that is catching up after a cut counts too. | Open. It needs the arrival times of hosts' frames, which the nodes do not report. |
-| record-5 | **A wipe beside another node's reboot stops every shard until `trust-disk`, though all nodes are up** and one disk of three was lost. So does a wipe during a power cut of all. | A node without a seal may be on an old disk, which would make two. | Open, by design. The recorded runs leave this pair out. |
+| record-5 | **A wipe beside another node's reboot stops every shard until `trust-disk`, though all nodes are up** and one disk of three was lost. So does a wipe during a power cut of all. | A node without a seal may be on an old disk, which would make two. | Fixed (`TestARebootAndAWipeMayOverlap`), and in [the later runs](#runs-with-a-reboot-beside-a-wipe). |
 | record-6 | Status says "start it" of an address where an empty node waits for a seat. With `--replicas 1` it offers `trust-disk` for a wiped copy, which only `recover` cures. | | Reported; not run again. |
 
 ## Changes to the recorder and the checker
@@ -85,6 +85,40 @@ Its third node then returned with its data, which the guide forbids. It found it
 The runs `up-` roll forward, back and forward again, raise the version, and then kill a node 2 s after another. In the `pair` runs a node is down from before the roll, so 6 or 8 shards have two voters throughout. It returns on the old program, or empty (`pairdead`).
 None gave a wrong record or needed an operator. In the first four the traffic ended before the raise, which `up2-pair` makes up for.
 `up-plain`'s one stop was the probe's: it gave each order 3 s, orders about a host took up to 9 s on those cores, and commits were never more than 8 s late.
+
+## Runs with a reboot beside a wipe
+
+These came after that fix, and were made by its author, three or four at a time on four cores. `wipereboot` ends two nodes at one moment: one returns empty, and the other without its seal. Reboots are no longer held back after a wipe.
+The `g` runs have 90 s of faults. The `u` runs upgrade from 886c3343, with traffic through the raise; `pair` and `pairdead` have groups of two voters during the roll. None lost a write or needed an operator.
+
+| Run | Nodes | Settings | Commits | Faults | Flags |
+|---|---|---|---|---|---|
+| g01 | 3 |  | 3,251 | 3 cut, 1 kill, 3 longcut, 2 pause, 1 reboot, 1 term, 1 wipereboot | JET-4 |
+| g02 | 5 | `--replicas=5` | 3,256 | 3 cut, 2 longcut, 1 pause, 2 reboot, 2 rebootall, 1 term, 1 wipereboot | CLU-4, RATE-8 |
+| g03 | 4 |  | 3,383 | 1 cut, 2 kill, 1 longcut, 1 oneway, 3 pause, 1 reboot, 1 rebootall, 1 term, 2 wipereboot | none |
+| g04 | 3 |  | 3,276 | 2 cut, 2 longcut, 4 reboot, 2 wipereboot | none |
+| g05 | 6 | `-zones 3` | 3,159 | 3 cut, 1 kill, 1 longcut, 1 pause, 1 reboot, 1 rebootall, 2 term, 1 wipe, 2 wipereboot, 2 zone | RATE-8 |
+| g06 | 3 | `--dead-after=10s` | 3,467 | 1 cut, 3 kill, 4 longcut, 1 longpause, 2 oneway, 1 pause, 1 reboot, 1 term, 2 wipereboot | none |
+| g07 | 3 |  | 3,330 | 1 cut, 2 longcut, 2 pause, 4 reboot, 4 term, 2 wipereboot | none |
+| g08 | 4 |  | 3,353 | 1 cut, 4 drain, 3 longcut, 2 old, 3 reboot, 4 wipereboot | RATE-8 |
+| g09 | 3 |  | 3,293 | 5 kill, 4 longpause, 4 old, 1 wipereboot | none |
+| g10 | 5 |  | 3,308 | 1 kill, 3 longcut, 1 oneway, 6 reboot, 2 rebootall, 1 split, 1 wipereboot | none |
+| g11 | 3 |  | 3,281 | 2 cut, 1 kill, 2 longcut, 2 oneway, 1 pause, 5 reboot, 1 term, 1 wipe, 1 wipereboot | none |
+| g12 | 4 | `--dead-after=10s` | 3,356 | 4 longcut, 1 longpause, 1 old, 2 reboot, 1 wipereboot | none |
+| g13 | 3 |  | 3,282 | 1 old, 7 oneway, 6 rebootall, 2 wipereboot | none |
+| g14 | 3 |  | 3,306 | 1 cut, 2 longcut, 2 oneway, 3 pause, 2 reboot, 2 term, 1 wipe | none |
+| g15 | 5 | `--replicas=5` | 3,286 | 6 longcut, 1 old, 1 reboot, 3 split | none |
+| g16 | 3 |  | 3,327 | 2 kill, 3 longcut, 1 old, 4 oneway, 1 pause, 1 rebootall | none |
+| g17 | 3 |  | 3,288 | 4 cut, 7 kill, 3 old, 4 reboot | none |
+| u01 | 3 | `-upgrade pair` | 6,052 | 1 cut, 3 kill, 1 pause, 3 reboot, 8 term, 1 wipereboot | none |
+| u02 | 3 | `-upgrade plain` | 5,984 | 2 kill, 2 longcut, 1 oneway, 3 reboot, 1 rebootall, 12 term, 1 wipereboot | none |
+| u03 | 4 | `-upgrade pairdead` | 5,929 | 2 cut, 6 kill, 1 longcut, 1 old, 4 oneway, 1 pause, 3 reboot, 1 rebootall, 13 term, 1 wipe, 2 wipereboot | none |
+
+JET-4 was the checker's: it found the close code 1008 in the port 41008. That is mended, and the record then passes. CLU-4 is right for five copies, and the checker's exemption missed the way the flag was written. RATE-8 is as above, 16 requests for 15, and still unexplained.
+
+The checker's three earlier changes were read. Tap is judged later, but for every repo. Waiting for earlier commits only moves a deadline. The exemption for a hidden host is wider than its reason: it covers that host's accounts for the whole run, so a missed Jetstream event of theirs would pass.
+
+`scenarios/zones.toml` ran once on each side at full size, on 32 cores, before this fix. Both passed. The greatest lag in a fault was 2.20 s, against 2.74 s on 886c3343; outside faults, 0.48 s against 0.43 s.
 
 ## Stories that held
 
