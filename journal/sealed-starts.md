@@ -103,7 +103,7 @@ Two other tests failed there only because a greeting's timeout had passed: 85 of
 
 `walkmodel_test.go` now has a spare node, moves, seals, machines that go back with their seals, copies that run beside their originals, and empty disks. After each walk the group must commit with all up, and after each of four stops.
 
-Reboots come at any time, and two more stops put one or all of them beside wipes. An old disk beside a lost one is one that its machine's seal shows.
+Reboots come at any time, and two more stops put one or all of them beside wipes. An old disk beside a lost one is one that its machine's seal shows. 500 walks of each size and kind passed so, with all six stops.
 
 Before that, 6,000 walks of 500 steps for each of three and five voters kept every write, and committed with all up. So did as many with a lost disk beside an old one, where the group may wait. The four stops run after the first 100 walks of each size.
 The first such run had 14 failures:

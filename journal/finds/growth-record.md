@@ -118,6 +118,8 @@ JET-4 was the checker's: it found the close code 1008 in the port 41008. That is
 
 The checker's three earlier changes were read. Tap is judged later, but for every repo. Waiting for earlier commits only moves a deadline. The exemption for a hidden host is wider than its reason: it covers that host's accounts for the whole run, so a missed Jetstream event of theirs would pass.
 
+The group `voters`, K120 and K121 ran once beside three recorded runs, where `stop-restart-term` missed its 5 s with 14 of 16 shards led. Without those runs they then passed five times in a row, with the five of `clone-1` side by side. `stop-pair`'s failure did not recur.
+
 `scenarios/zones.toml` ran once on each side at full size, on 32 cores, before this fix. Both passed. The greatest lag in a fault was 2.20 s, against 2.74 s on 886c3343; outside faults, 0.48 s against 0.43 s.
 
 ## Stories that held
