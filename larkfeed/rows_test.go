@@ -33,12 +33,14 @@ func BenchmarkRows(b *testing.B) {
 			b.ReportMetric(float64(s.bytes())/records, "kept-B/record")
 			if name == "backlinks" {
 				var links int64
-				require.NoError(b, layers.Counters(store.View{Reader: s.db}, modelApp, layers.Range{}, func(c layers.Counter) bool {
+				rows := layers.Read([]store.View{{Reader: s.db}}, modelApp)
+				rows.Counters(layers.Range{}, func(c layers.Counter) bool {
 					if len(c.Key) == 11 { // The longer ones count repeats.
 						links += c.Value
 					}
 					return true
-				}))
+				})
+				require.NoError(b, rows.Close())
 				b.ReportMetric(float64(s.bytes())/float64(links), "kept-B/link")
 			}
 		})

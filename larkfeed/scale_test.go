@@ -188,8 +188,9 @@ func (w *workload) timeReads(b *testing.B, s *modelStore) string {
 	count := each(2000/s.shards, func() func(store.View) {
 		uri := string(sample(repo.Like).Subject)
 		return func(v store.View) {
-			_, err := layers.Sums(v, modelApp, [][]byte{postKey(nil, likeTag, uri), postKey(nil, repostTag, uri)})
-			require.NoError(b, err)
+			rows := layers.Read([]store.View{v}, modelApp)
+			rows.Sums([][]byte{postKey(nil, likeTag, uri), postKey(nil, repostTag, uri)})
+			require.NoError(b, rows.Close())
 		}
 	})
 	common := strings.Fields("the to and of is in it that you for this my on with but was so just have be not like are we at they all me if what")
@@ -207,14 +208,16 @@ func modelSearch(b *testing.B, v store.View, wanted []string) {
 		for _, other := range others {
 			r.With = append(r.With, wordPrefix(nil, wordHash(other)))
 		}
-		require.NoError(b, layers.Scan(v, modelApp, r, func(e layers.IndexEntry) bool {
+		rows := layers.Read([]store.View{v}, modelApp)
+		rows.Scanner().Scan(r, func(e layers.IndexEntry, _ store.Shard) bool {
 			if e.DID == "" {
 				unmatched++
 			} else {
 				found++
 			}
 			return found < 4 && unmatched < 250 // what the engine asks of one shard in 64
-		}))
+		})
+		require.NoError(b, rows.Close())
 	}
 	for _, word := range wanted {
 		newest(word, nil)

@@ -7,16 +7,27 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
+	"github.com/larkfeed/atmirror/internal/version"
 )
+
+func (n *Node) openIndex() (err error) {
+	n.index, err = layers.OpenIndex(n.db, cmp.Or(n.cfg.FS, vfs.Default), filepath.Join(n.cfg.Dir, "index"), memory.Share(2<<30, 20), func(err error) {
+		n.cfg.Logger.Error("the node's index is damaged, so apps' reads are slower until it has been made again", "err", err)
+	})
+	return err
+}
 
 func (n *Node) newMerger() *layers.Merger {
 	return &layers.Merger{
 		DB: n.db, FS: cmp.Or(n.cfg.FS, vfs.Default), Dir: filepath.Join(n.env.TempDir, "merges"), Overloaded: n.env.Pacer.Overloaded,
 		Step: n.env.Pacer.Step, Date: n.env.Wall.Witnessed,
-		Hold: func(s store.Shard) (layers.Guard, error) { return n.cluster.Replicas().Hold(uint16(s)) },
+		Index: n.index, Indexing: func() bool { return n.cluster.ActiveVersion() >= version.Seventh },
+		OnIndexFailure: func(err error) { n.cfg.Logger.Warn("could not write the node's index, and will try again", "err", err) },
+		Hold:           func(s store.Shard) (layers.Guard, error) { return n.cluster.Replicas().Hold(uint16(s)) },
 		OnFailure: func(s store.Shard, err error) {
 			if store.IsDamage(err) {
 				n.damage.Add(int(s), "", err)

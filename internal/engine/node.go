@@ -128,6 +128,7 @@ type Node struct {
 
 	views    *query.Views
 	moments  *layers.Moments
+	index    *layers.Index
 	settings *settings.Service
 	damage   *scrub.Reports
 	scrub    *scrub.Service
@@ -176,6 +177,9 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	})
 	if err != nil {
 		return nil, err
+	}
+	if err := n.openIndex(); err != nil {
+		return nil, errors.Join(err, n.brake.Close(n.db))
 	}
 	env.DB = n.db
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -259,7 +263,7 @@ func (n *Node) wire() {
 	member := cfg.member(n.db)
 	member.OnLead, member.OnTrust, member.Overloaded = n.lead, n.noteTrust, env.Pacer.Overloaded
 	member.OnLoneCopy, member.LastLed = n.noteLoneCopy, n.lastLed
-	n.moments = layers.NewMoments(n.db, memory.Share(256<<20, 32))
+	n.moments = layers.NewMoments(n.db, n.index, memory.Share(256<<20, 32))
 	member.Watcher = n.moments
 	member.OnWrite = func(s uint16, batch []byte) {
 		n.identitiesOf(int(s)).Wrote(store.Shard(s), batch)
@@ -409,6 +413,7 @@ func (n *Node) stopWork() error {
 	n.cancel()
 	n.hosts.Close()
 	n.wg.Wait()
+	n.index.Close()
 	return err
 }
 

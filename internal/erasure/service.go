@@ -5,7 +5,7 @@
 // the shard's header. Every node watches the counts of all shards, since it may have dead
 // rows of a shard that has moved away. When one rises, the node wipes its disk:
 //
-//  1. Its replica of the shard merges its layers, which drops the apps' rows.
+//  1. Its replica of the shard merges its layers, and its index its runs, which drops the apps' rows.
 //  2. All tables and blob files are written anew. Blob files mix shards, so no less would do.
 //  3. The store's manifest and the Raft log's files are replaced.
 //

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,6 +95,12 @@ func (s *Service) plan(ctx context.Context, w *pebbledb.Wipes) (leftOut error) {
 			leftOut = errors.Join(leftOut, err)
 		} else if count != w.Done[shard] { // After a loss, a lower one may count other erasures.
 			w.Doing[shard] = count
+		}
+	}
+	if len(w.Doing) > 0 {
+		s.waitingFor.Store("a merge of the node's index")
+		if done, err := s.cfg.Merger.Index.Cleanse(ctx); !done {
+			w.Doing, leftOut = nil, errors.Join(leftOut, cmp.Or(err, errUnmerged))
 		}
 	}
 	s.unmerged.Store(errors.Is(leftOut, errUnmerged))

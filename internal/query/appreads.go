@@ -98,26 +98,23 @@ func (q *Service) readSums(ctx context.Context, shards []int, reqs []countReques
 			return n
 		}
 		for { // A shard that fails in the middle is left out of the next try.
-			apps := make([]uint32, q.cluster.Shards())
 			var told atomic.Uint32
-			p.each(func(_ int, v store.View) error {
-				a, err := q.completeApp(v, reqs[0].App)
-				if err != nil {
-					return err
-				}
+			groups := p.groups(reqs[0].App, true, func(_ int, v store.View) error {
 				gaps, err := reqs[0].answer(v)
-				if err == nil {
-					apps[v.Shard] = a.ID
-					told.Or(uint32(gaps))
-				}
+				told.Or(uint32(gaps))
 				return err
 			})
-			before := failed()
-			if before == len(shards) {
+			if groups == nil {
 				return
 			}
+			apps, before := make([]uint32, q.cluster.Shards()), failed()
+			for _, g := range groups {
+				for _, v := range g.views {
+					apps[v.Shard] = g.app
+				}
+			}
 			count := p.moment.Count(apps, reqs[0].Arg)
-			if p.each(func(_ int, v store.View) error { return count.Read(v.Shard) }); failed() == before {
+			if p.eachGroup(groups, func(g *group) error { return count.Read(g.views) }); failed() == before {
 				share := count.Sums()
 				if gaps := told.Load(); gaps != 0 {
 					share = append(slices.Clip(share), int64(gaps))
@@ -180,8 +177,8 @@ func (q *Service) registerAppReads() appReads {
 		sum:      rpc.RegisterJoint(q.cluster.Calls(), "app.sum", q.readSums),
 		get:      onApp(q, "app.get", usualValueBytes, readKeys((*layers.AppRows).Private)),
 		lookup:   onApp(q, "app.lookup", usualValueBytes, readKeys((*layers.AppRows).Indexed)),
-		scan:     onApp(q, "app.scan", usualScanBytes, scanShard),
-		counters: onApp(q, "app.counters", usualCounterBytes, listCounters),
+		scan:     onGroups(q, "app.scan", usualScanBytes, scanGroup),
+		counters: onGroups(q, "app.counters", usualCounterBytes, listCounters),
 		recent: onApp(q, "app.recent", usualRecentBytes, func(v store.View, a store.App, size int, room *room) ([][]byte, error) {
 			head, err := v.LogHead(a)
 			if err != nil {

@@ -6,14 +6,13 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 // Counter is a counter's key and value.
 type Counter = layers.Counter
 
-// counterPage is one shard's shares of some counters, zeros left out. Stopped is its place unless it has no more.
+// counterPage is some shards' shares of some counters, zeros left out. Stopped is its place unless it has no more.
 type counterPage struct {
 	Counters []Counter
 	Stopped  []byte
@@ -25,21 +24,21 @@ const mostSharesRead = 32 << 10
 
 func usualCounterBytes(r Range) int { return usualScanBytes(scanRequest{Range: r}) }
 
-func listCounters(v store.View, a store.App, r Range, room *room) (page counterPage, err error) {
-	zeros := 0
+func listCounters(g groupRead[Range]) (page counterPage, _ error) {
+	rows, zeros, limit := layers.Read(g.views, g.app), 0, g.limit(g.args[0].Limit)
 	var stop error
-	err = layers.Counters(v, a.ID, r, func(c Counter) bool {
+	rows.Counters(g.args[0], func(c Counter) bool {
 		if c.Value == 0 {
 			zeros++
 		} else {
-			page.Counters, stop = append(page.Counters, c), room.use(len(c.Key))
+			page.Counters, stop = append(page.Counters, c), g.room.use(len(c.Key))
 		}
-		if len(page.Counters) == r.Limit || zeros == MaxHidden {
+		if len(page.Counters) == limit || zeros == MaxHidden*len(g.views) {
 			page.Stopped = c.Cursor()
 		}
 		return stop == nil && page.Stopped == nil
 	})
-	return page, cmp.Or(err, stop)
+	return page, cmp.Or(rows.Close(), stop)
 }
 
 // Counters returns a page of the counters in a range that are not zero. The page can be short or
@@ -58,7 +57,7 @@ func (r *Reader) Counters(ctx context.Context, rg Range) (counters []Counter, ne
 	for s := range r.q.cluster.Shards() {
 		reqs[s] = appRequest[Range]{ref, share}
 	}
-	pages, err := r.q.calls.counters.CallEach(ctx, reqs)
+	pages, err := r.q.calls.counters.jointly(rg.Limit).CallEach(ctx, reqs)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -39,11 +39,11 @@ func TestAPageOfCountersEndsAmongZeros(t *testing.T) {
 	batch := db.NewBatch()
 	require.NoError(t, errors.Join(batch.SetRepr(entry.Repr()), batch.Commit(pebble.NoSync)))
 
-	page, err := listCounters(v, app, Range{Limit: 10}, &room{ctx: t.Context(), size: anyRoom})
+	page, err := listCounters(alone(t.Context(), v, app, Range{Limit: 10}))
 	require.NoError(t, err)
 	require.Empty(t, page.Counters)
 	require.NotNil(t, page.Stopped)
-	page, err = listCounters(v, app, Range{Limit: 10, After: page.Stopped}, &room{ctx: t.Context(), size: anyRoom})
+	page, err = listCounters(alone(t.Context(), v, app, Range{Limit: 10, After: page.Stopped}))
 	require.NoError(t, err)
 	require.Equal(t, counterPage{Counters: []Counter{{Key: []byte("az"), Value: 14}}}, page)
 }

@@ -29,15 +29,23 @@ func (s shareSums) addTo(sums []int64) {
 
 func usualSumsBytes(r sumsRequest) int { return 8*len(r.Keys) + entryBytes }
 
-func readShareSums(v store.View, a store.App, r sumsRequest, room *room) (sums shareSums, err error) {
-	began := time.Now()
-	if err = room.use(8 * len(r.Keys)); err == nil && r.Expiring {
-		sums.Shares, err = layers.ExpiringSums(v, a.ID, r.Keys, time.Unix(r.Now, 0))
-	} else if err == nil {
-		sums.Shares, err = layers.Sums(v, a.ID, r.Keys)
+func readShareSums(v store.View, a store.App, r sumsRequest, room *room) (shareSums, error) {
+	return readGroupSums(groupRead[sumsRequest]{group: &group{app: a.ID, views: []store.View{v}}, args: []sumsRequest{r}, room: room})
+}
+
+func readGroupSums(g groupRead[sumsRequest]) (sums shareSums, err error) {
+	began, r := time.Now(), g.args[0]
+	if err := g.room.use(8 * len(r.Keys)); err != nil {
+		return sums, err
+	}
+	rows := layers.Read(g.views, g.app)
+	if r.Expiring {
+		sums.Shares = rows.ExpiringSums(r.Keys, time.Unix(r.Now, 0))
+	} else {
+		sums.Shares = rows.Sums(r.Keys)
 	}
 	sums.Took = time.Since(began)
-	return sums, err
+	return sums, rows.Close()
 }
 
 // SumExpiring returns the value of each expiring counter: the sum of its additions that are yet to lapse.
@@ -50,7 +58,7 @@ func (r *Reader) SumExpiring(ctx context.Context, keys [][]byte) ([]int64, error
 	for s := range r.q.cluster.Shards() {
 		reqs[s] = appRequest[sumsRequest]{ref, req}
 	}
-	parts, err := r.q.rankings.sums.CallEach(ctx, reqs)
+	parts, err := r.q.rankings.sums.jointly(len(keys)).CallEach(ctx, reqs)
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ const (
 func (q *Service) pass(ctx context.Context, shards []int, e effort, read func(*pass)) []error {
 	p := &pass{q: q, ctx: ctx, shards: shards, order: visitingOrder(q.passes.Add(1), len(shards)), errs: q.views.barrierAll(ctx, shards)}
 	defer p.endTurn()
-	if slices.Contains(p.errs, nil) && (e == slight || p.awaitTurn(0)) {
+	if slices.Contains(p.errs, nil) && (e == slight || p.awaitTurn(false, p.order)) {
 		p.moment = q.cfg.Moments.Take()
 		defer p.moment.Release()
 		read(p)
@@ -52,11 +52,11 @@ func visitingOrder(pass uint64, shards int) []int {
 	return rand.New(rand.NewPCG(pass, 0)).Perm(shards) //nolint:gosec // It need only differ.
 }
 
-// awaitTurn fails all but the first shards in the order if it gets none.
-func (p *pass) awaitTurn(visited int) bool {
+// awaitTurn fails the shards that are left if it gets none.
+func (p *pass) awaitTurn(begun bool, left []int) bool {
 	var err error
-	if p.turn, err = p.q.turns.take(p.ctx, visited > 0); err != nil {
-		for _, i := range p.order[min(visited, len(p.order)):] {
+	if p.turn, err = p.q.turns.take(p.ctx, begun); err != nil {
+		for _, i := range left {
 			p.errs[i] = cmp.Or(p.errs[i], err)
 		}
 	} else if p.q.turns.size == 1 {
@@ -74,16 +74,21 @@ func (p *pass) endTurn() {
 
 // each shows fn every shard, by its place. If that takes long and cores are free, some are shown at the same time.
 func (p *pass) each(fn func(i int, v store.View) error) {
+	p.eachOf(p.order, func(_, i int, v store.View) error { return fn(i, v) })
+}
+
+// eachOf is each for some places, in their order. fn also gets the number of each.
+func (p *pass) eachOf(places []int, fn func(n, i int, v store.View) error) {
 	var next atomic.Int64
-	left := func() int { return len(p.shards) - int(next.Load()) }
+	left := func() int { return len(places) - int(next.Load()) }
 	visit := func() {
 		n := int(next.Add(1)) - 1
-		if n >= len(p.order) {
+		if n >= len(places) {
 			return
 		}
-		if i := p.order[n]; p.errs[i] == nil {
+		if i := places[n]; p.errs[i] == nil {
 			if p.errs[i] = p.ctx.Err(); p.errs[i] == nil {
-				p.errs[i] = p.q.scrub.At(p.moment, p.shards[i], func(v store.View) error { return fn(i, v) })
+				p.errs[i] = p.q.scrub.At(p.moment, p.shards[i], func(v store.View) error { return fn(n, i, v) })
 			}
 		}
 	}
@@ -95,11 +100,11 @@ func (p *pass) each(fn func(i int, v store.View) error) {
 		case p.turn.IsZero() || took < helpAfter:
 		case took > turnLasts && turns.wanted():
 			helping.Wait()
-			if p.endTurn(); !p.awaitTurn(len(p.shards) - left()) {
+			if p.endTurn(); !p.awaitTurn(true, places[len(places)-max(left(), 0):]) {
 				return
 			}
 			helpers = 0
-		case left() > len(p.shards)/2 && turns.takeSpare(helpers):
+		case left() > len(places)/2 && turns.takeSpare(helpers):
 			helpers++
 			helping.Go(func() {
 				defer turns.give(time.Now())

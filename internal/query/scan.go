@@ -24,36 +24,42 @@ type scanRequest struct {
 	Lists []list
 }
 
-// scanPage is one shard's entries. Stopped is its place if it gave up among hidden ones.
+// scanPage is the entries of one shard, and of any Others. Stopped is its place if it gave up among hidden ones.
 type scanPage struct {
 	Entries []IndexEntry
 	Stopped []byte
+	Others  []int `cbor:",omitempty"`
 }
 
 func usualScanBytes(r scanRequest) int { return min(r.Limit, batchRecords) * 2 * entryBytes }
 
 func bytesOf(e IndexEntry) int { return len(e.Key) + len(e.Value) + len(e.Cursor) }
 
-func scanShard(v store.View, a store.App, r scanRequest, room *room) (scanPage, error) {
-	if len(r.Lists) > 0 {
-		return scanLists(v, a, r, room)
+func scanGroup(g groupRead[scanRequest]) (page scanPage, err error) {
+	r, rows := g.args[0], layers.Read(g.views, g.app)
+	if r.Limit = g.limit(r.Limit); len(r.Lists) > 0 {
+		page, err = scanLists(g, r, rows.Scanner())
+	} else {
+		page, err = fillPage(r, g.room, func(fn layers.Visit) { rows.Scanner().Scan(r.Range, fn) })
 	}
-	return fillPage(r, room, func(fn func(IndexEntry) bool) error { return layers.Scan(v, a.ID, r.Range, fn) })
+	for i := 1; i < len(g.views); i++ {
+		page.Others = append(page.Others, int(g.views[i].Shard))
+	}
+	return page, cmp.Or(rows.Close(), err)
 }
 
-// fillPage takes entries from scan until it has enough, or has passed over too many.
-func fillPage(r scanRequest, room *room, scan func(func(IndexEntry) bool) error) (page scanPage, err error) {
-	hidden := 0
-	var stop error
-	err = scan(func(e IndexEntry) bool {
+// fillPage takes entries from scan until it has enough, or has passed over too many of one shard.
+func fillPage(r scanRequest, room *room, scan func(layers.Visit)) (page scanPage, stop error) {
+	hidden := map[store.Shard]int{}
+	scan(func(e IndexEntry, s store.Shard) bool {
 		if e.DID != "" {
 			page.Entries, stop = append(page.Entries, e), room.use(bytesOf(e))
-		} else if hidden, stop = hidden+1, room.ctx.Err(); hidden == r.MaxHidden {
+		} else if hidden[s], stop = hidden[s]+1, room.ctx.Err(); hidden[s] == r.MaxHidden {
 			page.Stopped = e.Cursor
 		}
 		return stop == nil && page.Stopped == nil && len(page.Entries) < r.Limit
 	})
-	return page, cmp.Or(err, stop)
+	return page, stop
 }
 
 // orderOf compares cursors in a range's direction.
@@ -115,7 +121,7 @@ func (r *Reader) scan(ctx context.Context, rg Range, maxHidden int, lists map[in
 	}
 	pages, again := map[int]scanPage{}, map[int]bool{}
 	for len(reqs) > 0 {
-		answers, err := r.q.calls.scan.CallEach(ctx, reqs)
+		answers, err := r.q.calls.scan.jointly(limit).CallEach(ctx, reqs)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -123,8 +129,10 @@ func (r *Reader) scan(ctx context.Context, rg Range, maxHidden int, lists map[in
 		entries, next = mergePages(pages, limit, order)
 		clear(reqs)
 		for s, page := range pages {
-			if !again[s] && share < limit && len(page.Entries) == share && (next == nil || order(page.Entries[share-1].Cursor, next) < 0) {
-				reqs[s], again[s] = request(s, limit), true
+			if most := share * (1 + len(page.Others)); !again[s] && most < limit && len(page.Entries) == most && (next == nil || order(page.Entries[most-1].Cursor, next) < 0) {
+				for _, s := range append(page.Others, s) {
+					reqs[s], again[s] = request(s, limit), true
+				}
 			}
 		}
 	}

@@ -43,6 +43,10 @@ type direct struct {
 
 func (d direct) Writes() (*store.Writes, error) { return d.writes, nil }
 
+func alone[T any](ctx context.Context, v store.View, a store.App, arg T) groupRead[T] {
+	return groupRead[T]{group: &group{app: a.ID, views: []store.View{v}}, args: []T{arg}, room: &room{ctx: ctx, size: anyRoom}}
+}
+
 func TestAShardStopsAmongHiddenEntriesOnceItsClientHasLeft(t *testing.T) {
 	db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Cache: pebbledb.NewCache(1 << 20), Logger: slog.Default()})
 	require.NoError(t, err)
@@ -65,11 +69,11 @@ func TestAShardStopsAmongHiddenEntriesOnceItsClientHasLeft(t *testing.T) {
 
 	ctx, leave := context.WithCancel(t.Context())
 	req := scanRequest{Range: Range{Limit: 5000}, MaxHidden: 10}
-	page, err := scanShard(v, app, req, &room{ctx: ctx, size: anyRoom})
+	page, err := scanGroup(alone(ctx, v, app, req))
 	require.NoError(t, err)
 	require.NotNil(t, page.Stopped, "it passes over all ten")
 	leave()
-	page, err = scanShard(v, app, req, &room{ctx: ctx, size: anyRoom})
+	page, err = scanGroup(alone(ctx, v, app, req))
 	require.ErrorIs(t, err, context.Canceled)
 	require.Zero(t, page)
 }

@@ -53,35 +53,18 @@ func (r *Reader) ScanMany(ctx context.Context, prefixes []Key, rg Range) (entrie
 	return r.scan(ctx, rg, r.hiddenBound(rg), own)
 }
 
-// scanLists reads one list at a time, and only as far as it can still change the page. So
-// it holds two pages and one list's cursors, however many lists there are.
-func scanLists(v store.View, a store.App, r scanRequest, room *room) (page scanPage, err error) {
-	index, err := layers.OpenIndex(v, a.ID)
-	if err != nil {
-		return page, err
-	}
-	defer index.Close() // Each scan returns its errors.
-	order, prefix := orderOf(r.Range), slices.Clip(r.Prefix)
-	r.MaxHidden = max(r.MaxHidden/len(r.Lists), leastHiddenPerList)
+// scanLists reads one list at a time, and only as far as it can still change the page. So it holds two pages and
+// one list's cursors, however many lists there are. Those without a DID are the same in all the group's requests.
+func scanLists(g groupRead[scanRequest], r scanRequest, all *layers.Scanner) (page scanPage, err error) {
+	order, prefix, room, maxHidden := orderOf(r.Range), slices.Clip(r.Prefix), g.room, r.MaxHidden
 	var end []byte // of the page so far
-	for _, l := range r.Lists {
-		var repo uint32
-		if l.DID != "" {
-			s, err := v.State(l.DID)
-			if err != nil {
-				return page, err
-			} else if repo = s.ID; !s.Served() {
-				continue
-			}
-		}
+	add := func(rows *layers.Scanner, l list, repo uint32) error {
 		r.Prefix = append(prefix, l.Key.Key...)
-		more, err := fillPage(r, room, func(fn func(IndexEntry) bool) error {
-			return index.ScanList(r.Range, l.Number, repo, func(e IndexEntry) bool { return (end == nil || order(e.Cursor, end) < 0) && fn(e) })
+		more, err := fillPage(r, room, func(fn layers.Visit) {
+			rows.ScanList(r.Range, l.Number, repo, func(e IndexEntry, s store.Shard) bool { return (end == nil || order(e.Cursor, end) < 0) && fn(e, s) })
 		})
-		if err = cmp.Or(err, room.ctx.Err()); err != nil {
-			return page, err
-		} else if len(more.Entries) == 0 && more.Stopped == nil {
-			continue
+		if err = cmp.Or(err, room.ctx.Err()); err != nil || len(more.Entries) == 0 && more.Stopped == nil {
+			return err
 		}
 		if page.Entries, end = mergePages(map[int]scanPage{0: page, 1: more}, r.Limit, order); len(page.Entries) < r.Limit {
 			page.Stopped = end
@@ -92,6 +75,20 @@ func scanLists(v store.View, a store.App, r scanRequest, room *room) (page scanP
 		for _, e := range page.Entries {
 			room.used += bytesOf(e) + entryBytes
 		}
+		return nil
 	}
-	return page, nil
+	for n, v := range g.views {
+		lists := g.args[n].Lists
+		r.MaxHidden = max(maxHidden/max(len(lists), 1), leastHiddenPerList)
+		for i := 0; i < len(lists) && err == nil; i++ {
+			if l := lists[i]; l.DID != "" {
+				err = layers.ReadRepo(v, g.app, l.DID, func(rows *layers.Scanner, repo uint32) error { return add(rows, l, repo) })
+			} else if n == 0 {
+				err = add(all, l, 0)
+			} else {
+				break // A shard's own lists come first.
+			}
+		}
+	}
+	return page, err
 }

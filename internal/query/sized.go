@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -38,8 +39,10 @@ func (r *room) use(n int) error {
 }
 
 type sizedRequest[Req any] struct {
-	Req     Req
-	Room    int
+	Req  Req
+	Room int
+	// Joint, if set, lets one shard answer for several, with up to so many items. The others' answers are then empty.
+	Joint   int `cbor:",omitempty"`
 	gapsAsk `cbor:",omitempty"`
 }
 
@@ -61,9 +64,28 @@ type sizedMethod[Req, Resp any] struct {
 	usual  func(Req) int // the bytes that an answer seldom exceeds
 	// marks, if set, notes the mirror's gaps on the caller's request.
 	marks *Service
+	joint int
 }
 
 func registerSized[Req, Resp any](q *Service, name string, e effort, usual func(Req) int, read func(store.View, Req, *room) (Resp, error)) sizedMethod[Req, Resp] {
+	return registerPass(q, name, e, usual, func(p *pass, reqs []sizedRequest[Req], answers []sizedAnswer[Resp]) {
+		p.each(func(i int, v store.View) error {
+			room := &room{ctx: p.ctx, size: reqs[i].Room}
+			resp, err := read(v, reqs[i].Req, room)
+			if answers[i].Used = room.used; errors.Is(err, errNoRoom) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			answers[i].Resp = resp
+			answers[i].Gaps, err = reqs[i].answer(v)
+			return err
+		})
+	})
+}
+
+// registerPass is registerSized for a read that goes through the shards by itself.
+func registerPass[Req, Resp any](q *Service, name string, e effort, usual func(Req) int, read func(*pass, []sizedRequest[Req], []sizedAnswer[Resp])) sizedMethod[Req, Resp] {
 	handler := func(ctx context.Context, shards []int, reqs []sizedRequest[Req]) ([]sizedAnswer[Resp], []error) {
 		answers := make([]sizedAnswer[Resp], len(shards))
 		if reqs[0].Room != anyRoom && memory.ClaimOf(ctx) == nil { // The client is another node's.
@@ -76,22 +98,9 @@ func registerSized[Req, Resp any](q *Service, name string, e effort, usual func(
 				return answers, slices.Repeat([]error{err}, len(shards))
 			}
 		}
-		return answers, q.pass(ctx, shards, e, func(p *pass) {
-			p.each(func(i int, v store.View) error {
-				room := &room{ctx: ctx, size: reqs[i].Room}
-				resp, err := read(v, reqs[i].Req, room)
-				if answers[i].Used = room.used; errors.Is(err, errNoRoom) {
-					return nil
-				} else if err != nil {
-					return err
-				}
-				answers[i].Resp = resp
-				answers[i].Gaps, err = reqs[i].answer(v)
-				return err
-			})
-		})
+		return answers, q.pass(ctx, shards, e, func(p *pass) { read(p, reqs, answers) })
 	}
-	return sizedMethod[Req, Resp]{q.gate, q.turns, e, rpc.RegisterJoint(q.cluster.Calls(), name, handler), usual, nil}
+	return sizedMethod[Req, Resp]{q.gate, q.turns, e, rpc.RegisterJoint(q.cluster.Calls(), name, handler), usual, nil, 0}
 }
 
 // Call asks one shard.
@@ -103,6 +112,14 @@ func (m sizedMethod[Req, Resp]) Call(ctx context.Context, s int, req Req) (Resp,
 // CallEach asks some shards, each with its own request.
 func (m sizedMethod[Req, Resp]) CallEach(ctx context.Context, reqs map[int]Req) (map[int]Resp, error) {
 	return m.callWithin(ctx, reqs, anyRoom)
+}
+
+// jointly returns the method for calls whose requests are alike, and whose answers are merged into up to so many items.
+func (m sizedMethod[Req, Resp]) jointly(items int) sizedMethod[Req, Resp] {
+	if m.marks.cluster.ActiveVersion() >= version.Seventh {
+		m.joint = items
+	}
+	return m
 }
 
 // callWithin is CallEach, but returns memory.ErrTooLarge rather than ask again for more than most bytes.
@@ -131,7 +148,7 @@ func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req
 		if claim == nil && most == anyRoom {
 			size = anyRoom
 		}
-		asking[s] = sizedRequest[Req]{req, size, ask}
+		asking[s] = sizedRequest[Req]{req, size, m.joint, ask}
 	}
 	resps, used := make(map[int]Resp, len(reqs)), 0
 	for len(asking) > 0 {

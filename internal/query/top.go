@@ -93,7 +93,7 @@ func (q *Service) registerRankings() *rankings {
 	all := newRankings()
 	// Only a node of the last release that has yet to hear of its cluster's version asks for this.
 	onApp(q, "app.shares", func(r layers.ShareRange) int { return r.Bytes }, readShares)
-	all.sums = onApp(q, "app.sharesums", usualSumsBytes, readShareSums)
+	all.sums = onGroups(q, "app.sharesums", usualSumsBytes, readGroupSums)
 	all.held = q.registerHeldViews()
 	return all
 }

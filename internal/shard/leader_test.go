@@ -163,7 +163,9 @@ func TestLeadersThatEachLoseTheirLastEntriesApplyEveryCommitOnce(t *testing.T) {
 				require.NoError(t, view.Check(did, &state, nil))
 			}
 			var ops int64
-			require.NoError(t, layers.Counters(view, 1, layers.Range{}, func(c layers.Counter) bool { ops += c.Value; return true }))
+			rows := layers.Read([]store.View{view}, 1)
+			rows.Counters(layers.Range{}, func(c layers.Counter) bool { ops += c.Value; return true })
+			require.NoError(t, rows.Close())
 			require.EqualValues(t, len(frames), ops)
 		})
 	}

@@ -1,8 +1,10 @@
 package layers
 
 import (
+	"bytes"
 	"encoding/binary"
 
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
@@ -37,6 +39,34 @@ func (s Space) index(dst kv.Key, name []byte) kv.Key {
 
 // indexSuffix is the length of what follows the escaped name in an index key.
 const indexSuffix = 6
+
+// A wide key is a row's in the index. It is a name, then 0, 1, a repo and a shard. So an entry's is its key and its
+// shard. A counter's repo is 0, and its key is escaped, so that all the shares of one lie side by side.
+const (
+	wideSuffix = indexSuffix + 2
+	nameEnd    = 1 << 48 // as the suffix starts
+)
+
+// widen appends the wide key of a shard's counter or index entry.
+func widen(dst kv.Key, k []byte, s store.Shard) kv.Key {
+	switch _, rest := splitApp(k); rest[0] {
+	case kindIndex:
+		return binary.BigEndian.AppendUint16(append(dst, k...), uint16(s))
+	case kindCounter:
+		dst = append(dst, k[:len(k)-len(rest)]...).Escaped(rest)
+	default:
+		dst = append(dst, k...)
+	}
+	return dst.U64(nameEnd | uint64(s))
+}
+
+func shardOf(wide []byte) store.Shard {
+	return store.Shard(binary.BigEndian.Uint16(wide[len(wide)-2:]))
+}
+
+func nameOf(wide []byte) []byte { return wide[:len(wide)-wideSuffix] }
+
+func unescaped(name []byte) []byte { return bytes.ReplaceAll(name, []byte{0, 0xff}, []byte{0}) }
 
 // splitApp returns the app of a row's key, and the rest from its kind on.
 func splitApp(k []byte) (app uint32, rest []byte) {

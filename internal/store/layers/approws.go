@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
@@ -27,13 +26,18 @@ type AppRows struct {
 // OpenAppRows needs no snapshot.
 func OpenAppRows(v store.View) (*AppRows, error) {
 	r := &AppRows{view: v}
-	if r.fail(r.recallList()); r.err == nil && r.list.open == 0 && r.bounded(v.Shard.Key(kv.TagOldPublished)).First() {
-		r.fail(store.ErrUpgrading)
-	}
-	if r.err != nil {
+	if r.openShared(); r.err != nil {
 		return nil, r.Close()
 	}
+	r.list.closed = slices.Clone(r.list.closed)
 	return r, nil
+}
+
+// openShared reads the list of layers, which it may share with other readers. A failure is left in r.
+func (r *AppRows) openShared() {
+	if r.fail(r.recallList()); r.err == nil && r.list.open == 0 && r.bounded(r.view.Shard.Key(kv.TagOldPublished)).First() {
+		r.fail(store.ErrUpgrading)
+	}
 }
 
 // Close returns the first failure.
@@ -167,24 +171,4 @@ func (r *AppRows) Earlier(k []byte, stages []Layer, pending *store.Pending) ([]b
 		return layerID{tag: kv.TagOpened}.storedRow(k, written.Value).CopyValue(), r.err
 	}
 	return r.get(k)
-}
-
-// Sums returns this shard's share of an app's counters.
-func Sums(v store.View, app uint32, names [][]byte) ([]int64, error) {
-	r, err := OpenAppRows(v)
-	if err != nil {
-		return nil, err
-	}
-	sums, order, keys := make([]int64, len(names)), make([]int, len(names)), make([][]byte, len(names))
-	for i := range order {
-		order[i] = i
-	}
-	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(names[a], names[b]) })
-	for n, i := range order {
-		keys[n] = Space{App: app}.counter(make(kv.Key, 0, 2+len(names[i])), names[i])
-	}
-	for _, l := range r.layersOf(app) {
-		r.find(&l, keys, func(n int, found kv.Row) { sums[order[n]] += codec.Varint(found.Value) })
-	}
-	return sums, r.Close()
 }

@@ -71,6 +71,11 @@ func NewAppModel(d *storetest.Disk) *AppModel {
 	return m
 }
 
+func Sums(v store.View, app uint32, names [][]byte) ([]int64, error) {
+	x := Read([]store.View{v}, app)
+	return x.Sums(names), x.Close()
+}
+
 func unguarded(fn func() error) error { return fn() }
 
 // Lead starts a new leader.
@@ -243,12 +248,14 @@ func (m *AppModel) Compare() {
 		rest := places
 		for r := (Range{Prefix: prefix, With: with, Reverse: reverse, Limit: 1 + len(places)/3}); ; {
 			var page []IndexEntry
-			require.NoError(m.T, Scan(m.View, app, r, func(e IndexEntry) bool {
+			x := Read([]store.View{m.View}, app)
+			x.Scanner().Scan(r, func(e IndexEntry, _ store.Shard) bool {
 				if e.DID != "" {
 					page = append(page, e)
 				}
 				return len(page) < r.Limit
-			}))
+			})
+			require.NoError(m.T, x.Close())
 			require.Len(m.T, page, min(r.Limit, len(rest)))
 			for i, e := range page {
 				if at := rest[i]; string(e.Key) != at.name || string(e.Value) != m.Index[at] || e.DID != fmt.Sprint("did:test:", at.Repo) {

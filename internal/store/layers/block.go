@@ -17,6 +17,8 @@ import (
 // A row starts with a byte that holds the flags below, and in its low bits how much of the name is shared,
 // or longShared if a varint says so. Then come the length of the rest of the name, that rest, an index entry's
 // repo, and the value after its length plus one, which is zero for a deletion. Flags say which are left out.
+//
+// In a wide block, which is the index's, every row has a shard in the repo's place: twice its number, plus one if a repo follows.
 const (
 	sameLength = 1 << 5
 	sameRepo   = 1 << 6
@@ -50,7 +52,8 @@ type blockWriter struct {
 	out   []byte
 	last  []byte // key
 	name  int    // so much of last is its name
-	repo  uint32
+	repo  uint64 // in a wide block, with the shard below it
+	wide  bool
 	value []byte // within out
 	// deleted describes the last row too.
 	deleted bool
@@ -58,8 +61,10 @@ type blockWriter struct {
 
 func (w *blockWriter) add(r *kv.Row, isIndex bool) {
 	name, repo := r.Key, w.repo
-	if isIndex {
-		name, repo = name[:len(name)-indexSuffix], binary.BigEndian.Uint32(name[len(name)-4:])
+	if w.wide {
+		name, repo = name[:len(name)-wideSuffix], binary.BigEndian.Uint64(name[len(name)-wideSuffix:])&^nameEnd
+	} else if isIndex {
+		name, repo = name[:len(name)-indexSuffix], uint64(binary.BigEndian.Uint32(name[len(name)-4:]))
 	}
 	shared := atp.SharedPrefix(w.last[:w.name], name)
 	at, head := len(w.out), byte(min(shared, longShared))
@@ -73,10 +78,15 @@ func (w *blockWriter) add(r *kv.Row, isIndex bool) {
 		out = binary.AppendUvarint(out, uint64(len(name)-shared))
 	}
 	out = appendShort(out, name[shared:])
-	if repo == w.repo {
+	switch {
+	case repo == w.repo:
 		head |= sameRepo
-	} else {
-		out = binary.AppendUvarint(out, uint64(repo))
+	case !w.wide:
+		out = binary.AppendUvarint(out, repo)
+	case repo>>16 == 0:
+		out = binary.AppendUvarint(out, 2*repo)
+	default:
+		out = binary.AppendUvarint(binary.AppendUvarint(out, 2*(repo&0xffff)+1), repo>>16)
 	}
 	switch {
 	case r.Deleted == w.deleted && (len(r.Value)+len(w.value) == 0 || string(r.Value) == string(w.value)):
@@ -102,12 +112,13 @@ type blockReader struct {
 	at     int
 	name   int
 	kindAt int
-	repo   uint32
+	owner  uint64 // the repo, and below it any shard
+	wide   bool
 	failed bool
 }
 
 func (r *blockReader) reset(block []byte) {
-	*r = blockReader{Row: kv.Row{Key: r.Key[:0], Value: []byte{}}, block: block}
+	*r = blockReader{Row: kv.Row{Key: r.Key[:0], Value: []byte{}}, block: block, wide: r.wide}
 }
 
 // number reads a varint of up to 32 bits.
@@ -146,7 +157,11 @@ func (r *blockReader) next() bool {
 	}
 	rest := r.take(length)
 	if head&sameRepo == 0 {
-		r.repo = r.number()
+		if n := uint64(r.number()); !r.wide {
+			r.owner = n << 16
+		} else if r.owner = n >> 1; n&1 != 0 {
+			r.owner |= uint64(r.number()) << 16
+		}
 	}
 	if head&sameValue == 0 {
 		n := int(r.number())
@@ -164,8 +179,10 @@ func (r *blockReader) next() bool {
 		r.kind, r.kindAt = appKind(k), len(k)-len(fromKind)
 	}
 	end, suffix := len(k), uint64(0)
-	if r.kind == kindIndex {
-		end, suffix = end+indexSuffix, 1<<48|uint64(r.repo)<<16
+	if r.wide {
+		end, suffix = end+wideSuffix, nameEnd|r.owner
+	} else if r.kind == kindIndex {
+		end, suffix = end+indexSuffix, nameEnd|r.owner
 	}
 	after := k[len(k) : len(k)+shortBytes]
 	binary.BigEndian.PutUint64(after, suffix)

@@ -28,7 +28,7 @@ type pageWriter struct {
 }
 
 func (w *pageWriter) reset() {
-	*w = pageWriter{blockWriter: blockWriter{out: w.out[:0], last: w.last[:0]}}
+	*w = pageWriter{blockWriter: blockWriter{out: w.out[:0], last: w.last[:0], wide: w.wide}}
 }
 
 func (w *pageWriter) add(r *kv.Row, isIndex bool) {
@@ -44,7 +44,7 @@ func (w *pageWriter) startBlock() {
 	} else {
 		binary.BigEndian.PutUint16(w.out[w.start-lengthSize:], uint16(len(w.out)-w.start))
 	}
-	w.blockWriter = blockWriter{out: binary.BigEndian.AppendUint16(w.out, 0), last: w.last[:0]}
+	w.blockWriter = blockWriter{out: binary.BigEndian.AppendUint16(w.out, 0), last: w.last[:0], wide: w.wide}
 	w.start = len(w.out)
 }
 
@@ -98,6 +98,7 @@ func (r *pageReader) next() bool {
 func (r *pageReader) nextBlockKey() []byte {
 	if r.later != nil {
 		block, _ := cutBlock(r.later)
+		r.peek.wide = r.wide
 		if r.peek.reset(block); r.peek.next() {
 			return r.peek.Key
 		}

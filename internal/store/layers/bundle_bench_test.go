@@ -45,7 +45,9 @@ func BenchmarkOpenLayer(b *testing.B) {
 		}
 		scan := func(i int) {
 			left := 10
-			must(Counters(v, 1, Range{From: post(i)}, func(Counter) bool { left--; return left > 0 }))
+			x := Read([]store.View{v}, 1)
+			x.Counters(Range{From: post(i)}, func(Counter) bool { left--; return left > 0 })
+			must(x.Close())
 		}
 		heap := func() float64 {
 			var stats runtime.MemStats

@@ -11,11 +11,12 @@ import (
 // layerCursor reads a span of one layer. It holds no iterator: it copies a little at a time, and seeks again
 // for more, so that many cursors can share one.
 type layerCursor struct {
-	layer Layer
-	span  kv.Span // what is left to fetch
-	ahead int     // bytes to fetch next time
-	begun bool
-	ended bool // there is nothing left to fetch
+	layer   Layer
+	span    kv.Span // what is left to fetch
+	ahead   int     // bytes to fetch next time
+	merging int     // what a merge keeps ahead at
+	begun   bool
+	ended   bool // there is nothing left to fetch
 
 	rows   []kv.Row
 	older  []kv.Row // the rows before those
@@ -81,27 +82,15 @@ func (c *layerCursor) next(r *AppRows) bool {
 	return true
 }
 
-// skipTo returns the row of a key in s, or nil. Each key must come later in s's direction than the one before.
-// It never moves past the rows in hand: seeking afresh costs no more than reading on.
-func (c *layerCursor) skipTo(r *AppRows, k []byte, s kv.Span) *kv.Row {
-	for range 2 {
-		for ; c.at < len(c.rows); c.at++ {
-			if order := bytes.Compare(c.rows[c.at].Key, k); order == 0 {
-				return &c.rows[c.at]
-			} else if order > 0 != s.Reverse {
-				return nil
-			}
+// skipTo moves on to the first row in a span, which is what is left of the cursor's. It looks only among
+// the rows in hand: seeking afresh costs no more than reading on.
+func (c *layerCursor) skipTo(r *AppRows, s kv.Span) bool {
+	for ; c.at < len(c.rows); c.at++ {
+		if k := c.rows[c.at].Key; s.Reverse && bytes.Compare(k, s.Hi) < 0 || !s.Reverse && bytes.Compare(k, s.Lo) >= 0 {
+			return true
 		}
-		if c.ended && len(c.blocks) == 0 {
-			break
-		} else if s.Reverse {
-			s.Hi = kv.After(k)
-		} else {
-			s.Lo = bytes.Clone(k)
-		}
-		c.start(r, s, leastAhead)
 	}
-	return nil
+	return (!c.ended || len(c.blocks) > 0) && c.start(r, s, leastAhead)
 }
 
 // start moves to the first row of a span. In reverse, that needs an upper limit.
@@ -156,6 +145,10 @@ func (c *layerCursor) fetchRows(r *AppRows) {
 
 // fetchBlocks relies on a page's label, which is its last key.
 func (c *layerCursor) fetchBlocks(r *AppRows) {
+	if c.layer.run != nil {
+		c.fetchPages(r)
+		return
+	}
 	prefix := c.layer.prefix(nil, r.view.Shard).Tag(partBlock).Clip()
 	it := r.between(append(prefix, c.span.Lo...), prefix.End())
 	var ok bool

@@ -21,7 +21,7 @@ func (m *Merger) DropPurged(ctx context.Context, s store.Shard) (dropped bool, e
 	newest := actor.Time(-1) // of the layers with a purge at the start
 	for first := true; ; first = false {
 		c := candidate{planner: planner{pressed: true}}
-		if err := c.read(store.View{Shard: s, Reader: m.DB}); err != nil {
+		if err := c.read(store.View{Shard: s, Reader: m.DB}, nil); err != nil {
 			return false, err
 		}
 		left := false

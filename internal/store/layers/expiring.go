@@ -1,13 +1,11 @@
 package layers
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
@@ -48,24 +46,6 @@ func (m *Merger) droppableMinute() uint32 {
 	return minuteOf(m.Date().Add(-keepLapsed))
 }
 
-// ExpiringSums returns this shard's share of an app's expiring counters.
-func ExpiringSums(v store.View, app uint32, names [][]byte, now time.Time) ([]int64, error) {
-	sums := make([]int64, len(names))
-	for i, name := range names {
-		rows := Space{App: app}.start(nil, kindExpiring).Escaped(name).Tag(0).Tag(1)
-		err := eachAppRow(v, app, kv.Span{Lo: rows, Hi: rows.End()}, func(r *kv.Row) bool {
-			if !lapsed(r.Key, minuteOf(now)) {
-				sums[i] += codec.Varint(r.Value)
-			}
-			return true
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return sums, nil
-}
-
 func eachAppRow(v store.View, app uint32, s kv.Span, fn func(*kv.Row) bool) error {
 	rows, err := OpenAppRows(v)
 	if err != nil {
@@ -75,5 +55,3 @@ func eachAppRow(v store.View, app uint32, s kv.Span, fn func(*kv.Row) bool) erro
 	}
 	return rows.Close()
 }
-
-func unescaped(name []byte) []byte { return bytes.ReplaceAll(name, []byte{0, 0xff}, []byte{0}) }

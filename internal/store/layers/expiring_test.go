@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/storetest"
 )
 
@@ -38,9 +39,9 @@ func TestAdditionsLapseWhetherOrNotTheyAreMerged(t *testing.T) {
 				want[a.name] += a.delta
 			}
 		}
-		sums, err := ExpiringSums(m.View, app, names, now)
-		require.NoError(t, err)
-		require.Equal(t, want, sums)
+		x := Read([]store.View{m.View}, app)
+		require.Equal(t, want, x.ExpiringSums(names, now))
+		require.NoError(t, x.Close())
 		for _, slack := range []int64{0, max(want[3], 1)} {
 			var shares, got []Counter
 			for i, sum := range want {
@@ -51,6 +52,7 @@ func TestAdditionsLapseWhetherOrNotTheyAreMerged(t *testing.T) {
 			r := ShareRange{Expiring: true, Now: now.Unix(), Slack: slack, Rows: 100, Bytes: 1000}
 			for more := true; more; more = r.From != nil {
 				var page []Counter
+				var err error
 				page, r.From, err = Shares(m.View, app, r)
 				require.NoError(t, err)
 				got = append(got, page...)

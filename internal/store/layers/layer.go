@@ -10,6 +10,9 @@
 //   - A merged layer is what a replica has made of adjacent layers by itself, with no log entry. So replicas
 //     differ in their layers and agree in their rows, and the shard's keys are whole at any moment.
 //   - Format 1 kept all rows in place. They are the oldest layer, until it is merged.
+//
+// A node's [Index] has the counters and index entries of all its shards' older layers once more, sorted together.
+// A [Reading] joins it with the layers that it has yet to take.
 package layers
 
 import (
@@ -40,6 +43,8 @@ type Layer struct {
 	repo    uint32   // the only repo with rows in it, or 0
 	summary uint64   // the checksum of its summary
 	loaded  *summary // once a read has needed it
+
+	run *run // if set, the layer only stands for that, for a cursor's sake
 }
 
 // purgeBit is app 0's, which has the marks of purged repos.
@@ -84,6 +89,7 @@ const (
 // What follows kv.TagLayers.
 const (
 	listHead      = 'h' // -> layerHead
+	listCover     = 'i' // -> cover
 	listOwn       = 'o' // -> how many of those this replica has taken over, and the layers it has made of them
 	listPublished = 'p' // number -> Layer
 )
@@ -115,6 +121,38 @@ type layerList struct {
 	layerHead
 	closed []Layer // oldest first
 	taken  uint64
+	cover  cover
+}
+
+// cover says that a shard's first layers hold, between them, what they did when an index gave it a stamp. Merges keep
+// that true, so it stays true on any replica that a snapshot takes it to. Only the index that knows the stamp uses it.
+type cover struct{ stamp, layers uint64 }
+
+func readCover(v store.View) (found cover, err error) {
+	_, err = v.Get(listKey(v.Shard, listCover), func(row []byte) error {
+		codec.Numbers(&codec.Codec{In: row}, &found.stamp, &found.layers)
+		return nil
+	})
+	return found, err
+}
+
+func putCover(w *store.Writes, c cover) {
+	if k := listKey(w.Shard, listCover); c.layers == 0 {
+		w.Delete(k)
+	} else {
+		w.Set(k, binary.AppendUvarint(binary.AppendUvarint(nil, c.stamp), c.layers))
+	}
+}
+
+// afterMerge returns the cover once so many outputs have replaced the layers from one place up to another.
+func (c cover) afterMerge(from, to, outputs int) cover {
+	switch n := int(c.layers); {
+	case to <= n:
+		return cover{c.stamp, uint64(n - (to - from) + outputs)}
+	case from < n:
+		return cover{}
+	}
+	return c
 }
 
 func listKey(s store.Shard, part byte) kv.Key { return s.Key(kv.TagLayers).Tag(part) }
@@ -143,6 +181,9 @@ func (r *AppRows) readList() error {
 	if at(listKey(r.view.Shard, listHead)) {
 		codeHead(&c, &list.layerHead)
 	}
+	if list.published > 0 && at(listKey(r.view.Shard, listCover)) {
+		codec.Numbers(&c, &list.cover.stamp, &list.cover.layers)
+	}
 	if list.published > 0 && at(listKey(r.view.Shard, listOwn)) {
 		for codec.Numbers(&c, &list.taken); len(c.In) > 0; {
 			more()
@@ -155,7 +196,7 @@ func (r *AppRows) readList() error {
 			more()
 		}
 	}
-	if r.fail(it.Error()); r.err == nil && (c.Failed || n != list.published) {
+	if r.fail(it.Error()); r.err == nil && (c.Failed || n != list.published || list.cover.layers > uint64(len(list.closed))) {
 		return fmt.Errorf("%w: the list of layers", store.ErrCorrupt)
 	}
 	return r.err

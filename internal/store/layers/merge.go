@@ -53,6 +53,15 @@ type merge struct {
 	size   int // of table
 }
 
+func (m *merge) uses(s store.Shard) []Layer {
+	if s != m.shard {
+		return nil
+	}
+	return m.replaced
+}
+
+func (m *merge) room() int64 { return planOf(m.inputs).bytes }
+
 func (m *merge) run(ctx context.Context, guard Guard) (err error) {
 	defer func() {
 		for _, path := range m.paths {
@@ -96,7 +105,7 @@ func (m *merge) write(ctx context.Context) error {
 	app, exists := uint32(0), true
 	droppable := m.droppableMinute()
 	r.met = w.repos
-	rows := r.mergeRows(m.inputs)
+	rows := newMergeRows(r.mergeInputs(m.inputs, mergeAhead))
 	for n := 1; rows.next(); n++ {
 		if n%pauseRows == 0 {
 			r.release()
@@ -192,6 +201,9 @@ func (m *merge) install() error {
 		beforeListing.Hit()
 	}
 	w := m.shard.NewWrites()
+	if list.cover.layers > 0 {
+		putCover(w, list.cover.afterMerge(at, at+len(m.replaced), len(outputs)))
+	}
 	putOwnList(w, &list, slices.Replace(list.closed, at, at+len(m.replaced), outputs...))
 	for _, l := range m.inputs {
 		deleteLayer(w, l.layerID)

@@ -43,7 +43,8 @@ type urgency int
 const (
 	due     urgency = iota // to bound what reads cost, with few writes
 	rewrite                // to take deleted rows off the disk, or rows out of format 1
-	spare                  // to make reads cheaper still, with the writes that can be spared
+	spare                  // to make reads cheaper still on a node that has no index, with the writes that can be spared
+	take                   // into the index
 )
 
 // leastMergeBytes is what a merge is taken to cost beside its bytes.
@@ -70,6 +71,7 @@ func (p plan) worth() float64 { return float64(len(p.inputs)-1) / float64(p.byte
 // planner chooses among one shard's layers.
 type planner struct {
 	layers   []Layer
+	covered  int // so many of them are in the index, and no merge joins those with the rest
 	busy     map[layerID]bool
 	apps     uint64           // appBit of each app that exists
 	hidden   map[layerID]bool // while pressed: layers with a dropped app's rows, which their bits may not show
@@ -79,6 +81,8 @@ type planner struct {
 	cuts     cuts
 	pressed  bool // an erasure waits for the purges
 }
+
+func (p *planner) unindexed() int { return len(p.layers) - p.covered }
 
 // choose returns a plan of at most room bytes, or one without inputs.
 func (p *planner) choose(u urgency, room int64) plan {
@@ -180,9 +184,11 @@ func (p *planner) idle(layers []Layer) int {
 	return len(layers)
 }
 
-// upToCut counts the layers before the first cut among them.
+// upToCut counts the layers before the first cut among them, or the end of the cover.
 func (p *planner) upToCut(layers []Layer) int {
-	if i := slices.IndexFunc(layers, func(l Layer) bool { return l.last != 0 && slices.Contains(p.cuts[:], l.last) }); i >= 0 {
+	if i := slices.IndexFunc(layers, func(l Layer) bool {
+		return l.last != 0 && slices.Contains(p.cuts[:], l.last) || p.covered > 0 && l.is(p.layers[p.covered-1])
+	}); i >= 0 {
 		return i + 1
 	}
 	return len(layers)
@@ -197,6 +203,8 @@ func (p *planner) toRewrite() []Layer {
 	uncut := p.upToCut(p.layers)
 	for i, l := range p.layers {
 		switch {
+		case i > 0 && i == p.covered:
+			return nil // The index takes the rest first.
 		case l.tag == kv.TagApp || p.hasDropped(l):
 			return p.layers[i : i+1]
 		// A merged layer at the bottom holds no deletions.

@@ -65,7 +65,7 @@ func TestAGatheringPassesOnlyStagesWhoseReposItHasNotMet(t *testing.T) {
 		m.Settle()
 
 		c := &candidate{planner: planner{busy: map[layerID]bool{}}, shard: m.Shard}
-		require.NoError(t, c.read(m.View))
+		require.NoError(t, c.read(m.View, nil))
 		require.NoError(t, m.merger.newMerge(c, c.choose(due, math.MaxInt64)).run(t.Context(), unguarded))
 		m.Compare()
 		layers := m.Layers()

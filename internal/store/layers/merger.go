@@ -50,24 +50,39 @@ type Merger struct {
 	Step func(context.Context) error
 	// Date, if set, lets merges drop what expiring counters no longer count. It is zero while it is in doubt.
 	Date func() time.Time
-	// OnFailure is told of a merge that failed. It is tried again.
-	OnFailure func(store.Shard, error)
+	// OnFailure is told of a merge that failed, and OnIndexFailure of one in the index. They are tried again.
+	OnFailure      func(store.Shard, error)
+	OnIndexFailure func(error)
+	// Index, if set, takes the shards' layers while Indexing reports true.
+	Index    *Index
+	Indexing func() bool
 	// SpareRate, if set, replaces spareRate, for a model that cannot wait hours. Below zero there are no spare merges.
 	SpareRate atomic.Int64
 
-	status   atomic.Pointer[Status]
-	pressed  sync.Map // Shard -> *atomic.Int32; see DropPurged
-	failures atomic.Int64
-	merged   atomic.Bool // since the last reclaiming
-	loan     pebbledb.Loan
-	oldRows  oldRows // belongs to the one worker that rewrites
+	status    atomic.Pointer[Status]
+	pressed   sync.Map // Shard -> *atomic.Int32; see DropPurged
+	failures  atomic.Int64
+	merged    atomic.Bool // since the last reclaiming
+	loan      pebbledb.Loan
+	leastPart int64   // for tests, in the place of leastPartBytes
+	oldRows   oldRows // belongs to the one worker that rewrites
 
 	// The rest belongs to Run.
 	shards  []*candidate
 	lastID  uint64
-	running map[*merge]*workerPool
+	running map[job]*workerPool
+	takeAt  time.Time // the index takes no layers before
 	retryAt map[store.Shard]time.Time
+	ticked  bool  // since the last plan
 	credit  int64 // for spare merges
+}
+
+// job is a merge or a taking.
+type job interface {
+	// uses returns the layers of a shard that no other job may.
+	uses(store.Shard) []Layer
+	// room is what it needs of the disk.
+	room() int64
 }
 
 // Status describes the layers of app rows on a node.
@@ -81,6 +96,10 @@ type Status struct {
 	Merges int `json:"merges"`
 	// Format1 counts the shards whose app rows have yet to be rewritten from format 1.
 	Format1 int `json:"shards_in_format_1"`
+	// Unindexed counts the layers that the index has yet to take. Reads look in each of those, and in each of its Runs.
+	Unindexed  int   `json:"unindexed,omitempty"`
+	Runs       int   `json:"index_runs,omitempty"`
+	IndexBytes int64 `json:"index_bytes,omitempty"`
 }
 
 // Status is as of a moment ago.
@@ -97,7 +116,7 @@ type workerPool struct {
 }
 
 type mergeResult struct {
-	*merge
+	job
 	err error
 }
 
@@ -105,23 +124,27 @@ type mergeResult struct {
 func (m *Merger) Run(ctx context.Context, shards int) {
 	m.shards = make([]*candidate, shards)
 	_ = m.FS.MkdirAll(m.Dir, 0o700) // Merges will report what is wrong with it.
-	m.running, m.retryAt, m.credit = map[*merge]*workerPool{}, map[store.Shard]time.Time{}, spareBytes/8
+	m.running, m.retryAt, m.credit = map[job]*workerPool{}, map[store.Shard]time.Time{}, spareBytes/8
 	cores := runtime.GOMAXPROCS(0)
 	workerPools := []*workerPool{
+		{take, quickBytes, max(2, cores/4)}, {take, math.MaxInt64, max(1, cores/4)},
 		{due, quickBytes, max(1, cores*3/8)}, {due, math.MaxInt64, max(2, cores*3/8)},
 		{rewrite, math.MaxInt64, 1}, {spare, math.MaxInt64, 1},
 	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { m.reclaim(ctx) })
+	if m.Index != nil {
+		workers.Go(func() { m.mergeRuns(ctx) })
+	}
 	results, tick := make(chan mergeResult), time.NewTicker(planEvery)
 	defer tick.Stop()
 	m.surveyAll()
 	for {
-		m.plan(workerPools, func(job *merge, guard Guard) {
+		m.plan(workerPools, func(j job, run func(context.Context) error) {
 			workers.Go(func() {
 				select {
-				case results <- mergeResult{job, job.run(ctx, guard)}:
+				case results <- mergeResult{j, run(ctx)}:
 				case <-ctx.Done():
 				}
 			})
@@ -131,15 +154,35 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 			return
 		case <-tick.C:
 			m.credit = min(m.credit+cmp.Or(m.SpareRate.Load(), spareRate)/int64(time.Second/planEvery), spareBytes)
+			m.ticked = true
 			m.surveyAll()
 		case r := <-results:
-			m.running[r.merge].free++
-			delete(m.running, r.merge)
-			m.merged.Store(true)
-			if r.err != nil && ctx.Err() == nil {
-				m.failed(r.shard, r.err)
+			m.running[r.job].free++
+			if delete(m.running, r.job); ctx.Err() == nil {
+				m.ended(r)
 			}
-			m.shards[r.shard] = m.survey(r.shard)
+		}
+	}
+}
+
+func (m *Merger) ended(r mergeResult) {
+	s, its := FailedShard(r.err)
+	if job, ok := r.job.(*merge); ok {
+		s, its = job.shard, true
+		m.merged.Store(true)
+	}
+	switch {
+	case r.err == nil || errors.Is(r.err, errUnchanged):
+	case its:
+		m.failed(s, r.err)
+	default:
+		m.takeAt = time.Now().Add(retryMergeAfter)
+		m.failures.Add(1)
+		m.OnIndexFailure(r.err)
+	}
+	for s := range store.Shard(len(m.shards)) {
+		if r.uses(s) != nil {
+			m.shards[s] = m.survey(s)
 		}
 	}
 }
@@ -181,22 +224,25 @@ func (m *Merger) survey(s store.Shard) *candidate {
 	if c.guard, err = m.Hold(s); err != nil {
 		return c
 	}
-	if err := c.read(store.View{Shard: s, Reader: m.DB}); err != nil {
-		if c.layers = nil; time.Now().After(m.retryAt[s]) {
+	snapshot, e := m.Index.snapshot(m.DB)
+	defer snapshot.Close()
+	defer e.release()
+	if err := c.read(store.View{Shard: s, Reader: snapshot}, e); err != nil {
+		if c.layers, c.covered = nil, 0; time.Now().After(m.retryAt[s]) {
 			m.failed(s, c.guard(func() error { return err }))
 		}
 	}
 	return c
 }
 
-func (c *candidate) read(v store.View) error {
+func (c *candidate) read(v store.View, e *edition) error {
 	r, err := OpenAppRows(v)
 	if c.format1 = errors.Is(err, store.ErrUpgrading); c.format1 {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	c.layers, c.cuts = r.list.closed, r.list.cuts
+	c.layers, c.cuts, c.covered = r.list.closed, r.list.cuts, e.covered(v.Shard, r.list.cover)
 	if r.list.open == 0 {
 		c.format1 = r.bounded(v.Shard.Key(kv.TagApp)).First()
 	} else {
@@ -220,28 +266,45 @@ func (c *candidate) read(v store.View) error {
 func (m *Merger) busyIn(s store.Shard) map[layerID]bool {
 	busy := map[layerID]bool{}
 	for job := range m.running {
-		for i := 0; job.shard == s && i < len(job.replaced); i++ {
-			busy[job.replaced[i].layerID] = true
+		for _, l := range job.uses(s) {
+			busy[l.layerID] = true
 		}
 	}
 	return busy
 }
 
 // plan starts a merge for each free worker that has one to make, first in the shards with the most layers.
-func (m *Merger) plan(workerPools []*workerPool, start func(*merge, Guard)) {
-	status := Status{}
+func (m *Merger) plan(workerPools []*workerPool, start func(job, func(context.Context) error)) {
+	status, indexing := Status{}, m.Index != nil && m.Indexing()
+	if e := m.Index.look(); e != nil {
+		status.Runs, status.Behind = len(e.Runs), len(e.Runs) >= strainedRuns
+		for _, r := range e.Runs {
+			status.IndexBytes += r.bytes()
+		}
+	}
 	candidates := slices.DeleteFunc(slices.Clone(m.shards), func(c *candidate) bool {
 		status.Layers, status.Most = status.Layers+len(c.layers), max(status.Most, len(c.layers))
-		status.Behind = status.Behind || c.strained()
+		status.Behind, status.Unindexed = status.Behind || c.strained(), status.Unindexed+c.unindexed()
 		if c.format1 {
 			status.Format1++
 		}
 		return len(c.layers) == 0 || time.Now().Before(m.retryAt[c.shard])
 	})
 	slices.SortStableFunc(candidates, func(a, b *candidate) int { return len(b.layers) - len(a.layers) })
-	room := m.room()
+	room := m.roomLeft()
+	// Takings wait for the next tick, so that they are few and large, unless there is much to take.
+	taking := indexing && !time.Now().Before(m.takeAt) && (m.ticked || status.Unindexed >= mostTaken)
+	m.ticked = false
 	for _, workerPool := range workerPools {
-		for workerPool.free > 0 && (workerPool.urgency != spare || m.credit > 0 && m.SpareRate.Load() >= 0) {
+		for workerPool.free > 0 && workerPool.urgency == take && taking {
+			t := m.newTaking(candidates, workerPool.largest, room)
+			if t == nil {
+				break
+			}
+			m.running[t], workerPool.free, room = workerPool, workerPool.free-1, room-t.bytes
+			start(t, t.run)
+		}
+		for workerPool.free > 0 && workerPool.urgency != take && (workerPool.urgency != spare || !indexing && m.credit > 0 && m.SpareRate.Load() >= 0) {
 			c, p := choose(candidates, workerPool.urgency, min(room, workerPool.largest))
 			if c == nil {
 				break
@@ -252,7 +315,7 @@ func (m *Merger) plan(workerPools []*workerPool, start func(*merge, Guard)) {
 			}
 			workerPool.free--
 			room -= p.bytes
-			start(job, c.guard)
+			start(job, func(ctx context.Context) error { return job.run(ctx, c.guard) })
 		}
 	}
 	// The inputs stay until a flush and the next reclaiming.
@@ -270,18 +333,23 @@ func (m *Merger) mostRoom() int64 {
 	return int64(usage.AvailBytes / 2)
 }
 
-// room returns what the running merges leave of that.
-func (m *Merger) room() int64 { return m.mostRoom() - m.runningBytes() }
+// roomLeft returns what the running merges leave of that.
+func (m *Merger) roomLeft() int64 { return m.mostRoom() - m.runningBytes() }
 
 func (m *Merger) runningBytes() (bytes int64) {
 	for job := range m.running {
-		bytes += planOf(job.inputs).bytes
+		bytes += job.room()
 	}
 	return bytes
 }
 
 // Borrowed is the most of the disk that merges will soon give back.
-func (m *Merger) Borrowed() uint64 { return m.loan.Bytes() }
+func (m *Merger) Borrowed() uint64 {
+	if m.Index == nil {
+		return m.loan.Bytes()
+	}
+	return m.loan.Bytes() + uint64(m.Index.retiredBytes())
+}
 
 // choose returns the first candidate's plan, or for spare merges the best of all.
 func choose(candidates []*candidate, u urgency, room int64) (chosen *candidate, best plan) {

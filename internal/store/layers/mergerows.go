@@ -2,9 +2,12 @@ package layers
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/codec"
@@ -21,11 +24,11 @@ type mergeRows struct {
 	kv.Row // valid until the next step
 	kind   byte
 
-	r      *AppRows
-	inputs []mergeInput
-	places []code // the winner, then the loser of each match
-	sum    []byte
-	warmed byte // keeps the compiler from dropping loads
+	inputs    []mergeInput
+	err       error  // the first of any input
+	places    []code // the winner, then the loser of each match
+	sum, kept []byte
+	warmed    byte // keeps the compiler from dropping loads
 }
 
 // code has, from its top: how many columns before codedColumns the key differs, its value there, and the input's number.
@@ -33,7 +36,7 @@ type mergeRows struct {
 type code uint64
 
 const (
-	inputBits    = 7
+	inputBits    = 11
 	inputMask    = 1<<inputBits - 1
 	columnBytes  = 6
 	columnShift  = inputBits + 8*columnBytes
@@ -41,7 +44,7 @@ const (
 	// endedCode is that of an input that has no row.
 	endedCode = code(math.MaxUint64)
 
-	_ = uint(inputMask + 1 - mostInputs)
+	_ = uint(inputMask + 1 - max(mostInputs, mostTaken))
 )
 
 const (
@@ -54,19 +57,35 @@ const (
 
 type mergeInput struct {
 	blockReader
+	of     *AppRows
 	source *layerCursor
 	rows   int64 // so far
+
+	// purged is set if a shard's layer is read for the index, and takes its marks. The blockReader then only shows narrow's rows.
+	purged *roaring64.Bitmap
+	narrow blockReader
+	// since is set for a run, as in census. So is from, until a row has reached the run's first key.
+	since []uint64
+	from  []byte
 }
 
-// mergeRows takes layers oldest first. There must be one, and no more than mostInputs.
-func (r *AppRows) mergeRows(layers []Layer) *mergeRows {
-	n := len(layers)
-	m := &mergeRows{r: r, inputs: make([]mergeInput, n), places: make([]code, n)}
-	m.Key = make([]byte, 0, usualKeyBytes)
-	winners, cursors := make([]code, 2*n), r.newCursors(layers)
+// mergeInputs returns one for each layer, which fetches so many bytes at once.
+func (r *AppRows) mergeInputs(layers []Layer, ahead int) []mergeInput {
+	inputs, cursors := make([]mergeInput, len(layers)), r.newCursors(layers)
 	for i := range cursors {
-		m.inputs[i].source = &cursors[i]
-		cursors[i].ahead = mergeAhead
+		cursors[i].ahead, cursors[i].merging = ahead, ahead
+		inputs[i].of, inputs[i].source, inputs[i].wide = r, &cursors[i], r.page.wide
+	}
+	return inputs
+}
+
+// newMergeRows takes inputs oldest first. There must be one.
+func newMergeRows(inputs []mergeInput) *mergeRows {
+	n := len(inputs)
+	m := &mergeRows{inputs: inputs, places: make([]code, n)}
+	m.Key = make([]byte, 0, usualKeyBytes)
+	winners := make([]code, 2*n)
+	for i := range inputs {
 		winners[n+i] = m.step(code(i))
 	}
 	for place := n - 1; place > 0; place-- {
@@ -118,20 +137,58 @@ func (m *mergeRows) breakTie(a, b code) (winner, loser code) {
 // step moves an input on from m.key, and returns the code of its new row.
 func (m *mergeRows) step(input code) code {
 	in := &m.inputs[input]
-	for !in.next() {
-		m.r.fail(in.err())
-		block := in.source.nextBlock(m.r)
-		if block == nil {
-			return endedCode
+	from, shared := &in.blockReader, math.MaxInt
+	if in.purged != nil {
+		from = &in.narrow
+	}
+	for wanted := false; !wanted; shared = min(shared, from.shared) {
+		for !from.next() {
+			if !m.refill(in, from) {
+				return endedCode
+			}
 		}
-		in.reset(block)
-		for at := 0; at < len(block); at += cacheLineBytes { // The inputs are too many for the processor to foresee.
-			m.warmed += block[at]
+		switch in.rows++; {
+		case in.purged != nil:
+			wanted = in.widen()
+		case in.from != nil && bytes.Compare(in.Key, in.from) < 0:
+		case in.since != nil:
+			in.from, wanted = nil, in.source.layer.run.counts(in.since, store.Shard(in.owner))
+		default:
+			wanted = true
 		}
 	}
-	in.rows++
-	_, c := differ(m.Key, in.Key, in.shared/columnBytes)
+	_, c := differ(m.Key, in.Key, shared/columnBytes)
 	return c | input
+}
+
+func (m *mergeRows) refill(in *mergeInput, into *blockReader) bool {
+	in.of.fail(into.err())
+	m.kept = append(m.kept[:0], m.Value...) // Passing over rows may take many blocks.
+	m.Value = m.kept
+	block := in.source.nextBlock(in.of)
+	if block == nil {
+		m.err = cmp.Or(m.err, in.of.err)
+		return false
+	}
+	into.reset(block)
+	for at := 0; at < len(block); at += cacheLineBytes { // The inputs are too many for the processor to foresee.
+		m.warmed += block[at]
+	}
+	return true
+}
+
+// widen shows narrow's row as the index has it, and reports false if that has no such rows.
+func (in *mergeInput) widen() bool {
+	row, s := &in.narrow, in.of.view.Shard
+	switch row.kind {
+	case kindPurged:
+		in.purged.Add(uint64(repoOf(row.Key))<<16 | uint64(s))
+	case kindCounter, kindIndex:
+		k := widen(in.Key[:0], row.Key, s).U64(0)
+		in.Key, in.Value, in.Deleted, in.kind = k[:len(k)-8], row.Value, row.Deleted, row.kind
+		return true
+	}
+	return false
 }
 
 // replay replaces the winner with its input's next row.
@@ -169,14 +226,18 @@ func (m *mergeRows) next() bool {
 			m.Value = m.sum
 		}
 	}
-	return m.r.err == nil
+	return m.err == nil
 }
 
-// checkCounts follows the last row. It notices a page that is gone.
+// checkCounts follows the last row. It returns any failure, and notices a page that is gone.
 func (m *mergeRows) checkCounts() error {
+	if m.err != nil {
+		return m.err
+	}
 	for i := range m.inputs {
-		if read, all := m.inputs[i].rows, m.inputs[i].source.layer.rows; all != 0 && read != all {
-			return fmt.Errorf("%w: a layer has %d of its %d rows", store.ErrCorrupt, read, all)
+		if in := &m.inputs[i]; in.source.layer.rows != 0 && in.rows != in.source.layer.rows {
+			in.of.fail(fmt.Errorf("%w: a layer has %d of its %d rows", store.ErrCorrupt, in.rows, in.source.layer.rows))
+			return in.of.err
 		}
 	}
 	return nil
@@ -195,7 +256,7 @@ func (c *layerCursor) nextBlock(r *AppRows) (block []byte) {
 		return w.out
 	}
 	if len(c.blocks) == 0 && !c.ended {
-		c.ahead = mergeAhead
+		c.ahead = c.merging
 		c.fetchBlocks(r)
 	}
 	if len(c.blocks) > 0 && r.err == nil {

@@ -35,7 +35,7 @@ func TestAMergeReadsWhatAScanDoes(t *testing.T) {
 		m.Lead()
 		r, err := OpenAppRows(m.View)
 		require.NoError(t, err)
-		want, got := r.merged(r.list.closed, kv.Span{}, mostAhead), r.mergeRows(r.list.closed)
+		want, got := r.merged(r.list.closed, kv.Span{}, mostAhead), newMergeRows(r.mergeInputs(r.list.closed, mergeAhead))
 		for want.next() {
 			require.True(t, got.next())
 			require.Equal(t, want.Key, got.Key)

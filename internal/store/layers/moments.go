@@ -26,6 +26,7 @@ const (
 // way during a snapshot counts against both that moment and the next.
 type Moments struct {
 	db     *pebble.DB
+	index  *Index
 	totals *totals
 
 	taking  sync.Mutex
@@ -41,15 +42,16 @@ type Moments struct {
 	unread    int
 }
 
-// NewMoments returns those of a store, whose totals take about so many bytes at most.
-func NewMoments(db *pebble.DB, totalsBytes int64) *Moments {
-	return &Moments{db: db, totals: &totals{most: totalsBytes}, current: new(Moment)}
+// NewMoments returns those of a store and its index, which may be nil. Their totals take about so many bytes at most.
+func NewMoments(db *pebble.DB, index *Index, totalsBytes int64) *Moments {
+	return &Moments{db: db, index: index, totals: &totals{most: totalsBytes}, current: new(Moment)}
 }
 
 // Moment is a snapshot that readers share. Use it as a View's Reader, and call Release and never Close.
 type Moment struct {
 	*pebble.Snapshot
 	of       *Moments
+	edition  *edition
 	number   uint64
 	users    atomic.Int32
 	expiry   *time.Timer
@@ -149,7 +151,8 @@ func (ms *Moments) Take() *Moment {
 
 func (ms *Moments) renewLocked(effects []*effect, afresh bool) {
 	last := ms.current
-	m := &Moment{Snapshot: ms.db.NewSnapshot(), of: ms, number: last.number + 1, serving: ms.serving, outlines: make([]*outline, len(ms.serving))}
+	m := &Moment{of: ms, number: last.number + 1, serving: ms.serving, outlines: make([]*outline, len(ms.serving))}
+	m.Snapshot, m.edition = ms.index.snapshot(ms.db)
 	ms.mu.Lock()
 	effects, afresh = append(append(effects, ms.ended...), ms.running...), afresh || !ms.attentive
 	ms.mu.Unlock()
@@ -184,6 +187,7 @@ func (ms *Moments) renewLocked(effects []*effect, afresh bool) {
 func (m *Moment) Release() {
 	if m != nil && m.users.Add(-1) == 0 {
 		must(m.Close())
+		m.edition.release()
 	}
 }
 
@@ -196,6 +200,14 @@ func (m *Moment) Shows(s store.Shard) bool {
 func outlineOf(v store.View) *outline {
 	if m, _ := v.Reader.(*Moment); m.Shows(v.Shard) {
 		return m.outlines[v.Shard]
+	}
+	return nil
+}
+
+// editionOf returns the index's if v reads a Moment, and else nil.
+func editionOf(v store.View) *edition {
+	if m, _ := v.Reader.(*Moment); m != nil {
+		return m.edition
 	}
 	return nil
 }
@@ -241,12 +253,11 @@ func (r *AppRows) recallList() error {
 		if err := r.readList(); err != nil {
 			return err
 		}
-		loadSummaries(r.view, r.list.closed)
+		loadSummaries(r.view, r.list.closed[editionOf(r.view).covered(r.view.Shard, r.list.cover):])
 		list = new(r.list)
 		o.list.Store(list)
 	}
 	r.list = *list
-	r.list.closed = slices.Clone(list.closed)
 	return nil
 }
 

@@ -17,7 +17,7 @@ func (m *Moment) sums(t testing.TB, apps []uint32, names [][]byte) (sums []int64
 	for s := range apps {
 		require.True(t, m.Shows(store.Shard(s)))
 		read += len(count.unknown[s])
-		require.NoError(t, count.Read(store.Shard(s)))
+		require.NoError(t, count.Read([]store.View{{Shard: store.Shard(s), Reader: m}}))
 	}
 	return count.Sums(), read
 }
@@ -37,7 +37,7 @@ func watchedShard(d storetest.Disk, s store.Shard, moments *Moments, meanwhile f
 // Readers keep their moments for a while, ask for any of the shards, and also come in the middle of writes and merges.
 func TestTotalsAgreeWithEachReadersSnapshot(t *testing.T) {
 	storetest.EachSeed(t, 4, func(t *testing.T, d *storetest.Disk) {
-		moments := NewMoments(d.DB, []int64{4 << 10, 1 << 20}[d.Rand.IntN(2)])
+		moments := NewMoments(d.DB, nil, []int64{4 << 10, 1 << 20}[d.Rand.IntN(2)])
 		var shards []*AppModel
 		var readers [4]*Moment
 		read := func() {
@@ -106,7 +106,7 @@ func TestTotalsAgreeWithEachReadersSnapshot(t *testing.T) {
 func TestATotalIsReadAgainOnlyWhereItHasChanged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := storetest.NewDisk(t, 1)
-		moments := NewMoments(d.DB, 1<<20)
+		moments := NewMoments(d.DB, nil, 1<<20)
 		m := watchedShard(*d, 0, moments, func() {})
 		watchedShard(*d, 1, moments, func() {})
 		var repo uint32

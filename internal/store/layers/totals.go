@@ -1,14 +1,12 @@
 package layers
 
 import (
-	"bytes"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
 
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
@@ -47,7 +45,7 @@ type total struct {
 type tallied struct {
 	at      uint64
 	apps    []uint32 // by shard, the app whose counter was read there, or 0
-	shares  []share  // those that are not zero
+	shares  []share  // as a rule, those that are not zero
 	changes []change // since then; the last of each shard
 }
 
@@ -144,6 +142,7 @@ func (b *bulkWrite) mayChange(m *Moment, k []byte) bool {
 // Count adds up some counters over some shards, as of one moment.
 type Count struct {
 	moment   *Moment
+	names    [][]byte
 	apps     []uint32
 	counters []counted
 	unknown  [][]int32  // by shard, the counters to read, in order of name
@@ -163,32 +162,31 @@ type addend struct {
 }
 
 // Count begins one. apps gives the app's ID by shard, or 0 to leave a shard out.
-// Call Read for each of the others, at the same time or not, and if all succeed, Sums.
+// Give Read each of the others once, at the same time or not, and if all succeed, call Sums.
 func (m *Moment) Count(apps []uint32, names [][]byte) *Count {
-	c, ts := &Count{moment: m, counters: make([]counted, len(names)), unknown: make([][]int32, len(apps)), found: make([][]addend, len(apps))}, m.of.totals
-	order := make([]int, len(names))
+	c, ts := &Count{moment: m, names: names, counters: make([]counted, len(names)), unknown: make([][]int32, len(apps)), found: make([][]addend, len(apps))}, m.of.totals
 	ts.mu.Lock()
 	if !slices.Equal(apps, ts.apps) {
 		ts.apps = slices.Clone(apps)
 	}
 	for i, name := range names {
 		t := ts.useLocked(name)
-		c.counters[i], order[i] = counted{name: name, total: t, known: t.tallied}, i
+		c.counters[i] = counted{name: name, total: t, known: t.tallied}
 	}
 	bulk := ts.bulk
 	c.apps = ts.apps
 	ts.mu.Unlock()
 
-	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(names[a], names[b]) })
+	order := inOrderOfNames(names)
 	for n, i := range order {
 		counter := &c.counters[i]
 		counter.forgetChanged(m, bulk)
 		for s, app := range apps {
-			if app != 0 && (s >= len(counter.known.apps) || counter.known.apps[s] != app) {
+			if app != 0 && !counter.known.knows(store.Shard(s), app) {
 				if c.unknown[s] == nil {
 					c.unknown[s] = make([]int32, 0, len(order)-n)
 				}
-				c.unknown[s], counter.stale = append(c.unknown[s], int32(i)), true
+				c.unknown[s], counter.stale = append(c.unknown[s], i), true
 			}
 		}
 	}
@@ -226,32 +224,23 @@ func (c *counted) forgetChanged(m *Moment, bulk []*bulkWrite) {
 	}
 }
 
-// Read finds the shares of a shard that are not known.
-func (c *Count) Read(s store.Shard) error {
-	wanted := c.unknown[s]
-	if len(wanted) == 0 {
+// Read finds the shares that are not known, of some shards that have the app under one ID.
+func (c *Count) Read(views []store.View) error {
+	views = slices.DeleteFunc(slices.Clone(views), func(v store.View) bool { return len(c.unknown[v.Shard]) == 0 })
+	if len(views) == 0 {
 		return nil
 	}
-	r, err := OpenAppRows(store.View{Shard: s, Reader: c.moment})
-	if err != nil {
-		return err
-	}
-	keys, buf := make([][]byte, len(wanted)), make(kv.Key, 0, len(wanted)*(2+len(c.counters[wanted[0]].name)))
-	for i, counter := range wanted {
-		from := len(buf)
-		buf = Space{App: c.apps[s]}.counter(buf, c.counters[counter].name)
-		keys[i] = buf[from:].Clip()
-	}
-	layers, sums := r.layersOf(c.apps[s]), make([]int64, len(wanted))
-	for i := range layers {
-		r.find(&layers[i], keys, func(n int, found kv.Row) { sums[n] += codec.Varint(found.Value) })
-	}
-	for n, sum := range sums {
-		if sum != 0 {
-			c.found[s] = append(c.found[s], addend{wanted[n], sum})
+	x := Read(views, c.apps[views[0].Shard])
+	x.shares(c.names, func(s store.Shard) []int32 { return c.unknown[s] }, func(counter int32, s store.Shard, value int64) {
+		if !c.counters[counter].known.knows(s, c.apps[s]) {
+			c.found[s] = append(c.found[s], addend{counter, value})
 		}
-	}
-	return r.Close()
+	})
+	return x.Close()
+}
+
+func (t *tallied) knows(s store.Shard, app uint32) bool {
+	return int(s) < len(t.apps) && t.apps[s] == app
 }
 
 // Sums returns the counters, and keeps their shares for the next reader.
@@ -268,7 +257,11 @@ func (c *Count) Sums() []int64 {
 	for s, found := range c.found {
 		for _, a := range found {
 			known := &c.counters[a.counter].known
-			known.shares = append(known.shares, share{store.Shard(s), a.value})
+			if last := len(known.shares) - 1; last >= 0 && known.shares[last].shard == store.Shard(s) {
+				known.shares[last].value += a.value
+			} else {
+				known.shares = append(known.shares, share{store.Shard(s), a.value})
+			}
 		}
 	}
 	sums := make([]int64, len(c.counters))
