@@ -84,7 +84,7 @@ func BenchmarkMerge(b *testing.B) {
 	require.NoError(b, db.Flush())
 	for b.Loop() {
 		m.output, m.paths = Layer{layerID: layerID{kv.TagMerged, 1}}, nil
-		require.NoError(b, m.write(b.Context()))
+		require.NoError(b, m.write(b.Context(), m.putInTable))
 		require.NoError(b, m.closeTable())
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(int64(b.N)*m.output.rows), "ns/row")

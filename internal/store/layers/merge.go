@@ -1,10 +1,9 @@
 package layers
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -14,13 +13,12 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
-	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 var (
-	// The tables are whole, and not in the store yet: they must be deleted, and the merge made again.
+	// The output is whole, and not all in the store yet: it must be deleted, and the merge made again.
 	beforeIngest = crashpoint.New("merge-before-ingest")
-	// The merged layer is on the disk, and the list still names its inputs: they must go on serving reads, and a
+	// The merged layer is in the store, and the list still names its inputs: they must go on serving reads, and a
 	// later merge must delete it.
 	beforeListing = crashpoint.New("merge-before-listing")
 	// The new list is in a memtable: whether or not that is flushed, each row must count once.
@@ -29,16 +27,12 @@ var (
 	afterUpgrade = crashpoint.New("upgrade-after-shard")
 )
 
-const (
-	mergedTableBytes = 64 << 20
-	// A merge pauses after about a millisecond's rows.
-	pauseRows = 8192
-)
+// A merge pauses after about a millisecond's rows.
+const pauseRows = 8192
 
 var errInputsGone = errors.New("the layers of a merge have been replaced")
 
-// merge makes one layer of adjacent ones. It writes tables that the store takes as they are. No other keys
-// fall between theirs, so they go to its last level and are never compacted.
+// merge makes one layer of adjacent ones. Its keys get tables of their own, which no others overlap, so the store has no cause to compact them.
 type merge struct {
 	*Merger
 	shard store.Shard
@@ -48,9 +42,12 @@ type merge struct {
 	output                   Layer
 
 	writer *layerWriter
-	paths  []string
-	table  *sstable.Writer
-	size   int // of table
+	// The output goes into batches, or if batch is nil into tables.
+	batch   *store.Writes
+	batches int // that have been committed
+	paths   []string
+	table   *sstable.Writer
+	size    int // of table
 }
 
 func (m *merge) uses(s store.Shard) []Layer {
@@ -68,13 +65,21 @@ func (m *merge) run(ctx context.Context, guard Guard) (err error) {
 			_ = m.FS.Remove(path) // Ingest has removed it, as a rule.
 		}
 	}()
-	err = errors.Join(m.write(ctx), m.closeTable())
+	put := m.putInTable
+	if m.room() <= cmp.Or(m.ingestAbove, ingestedBytes) && m.inputs[0].tag != kv.TagApp {
+		m.batch, put = m.shard.NewWrites(), func(k, value []byte) error { return m.putInBatch(ctx, guard, k, value) }
+	}
+	err = errors.Join(m.write(ctx, put), m.closeTable())
+	defer m.writing.Delete(unlisted{m.shard, m.output.layerID})
 	// What looks like damage is none if the replica has been replaced meanwhile.
 	failure := guard(func() error {
-		if err != nil {
-			return err
+		if err == nil {
+			err = m.install()
 		}
-		return m.install()
+		if m.writing.Delete(unlisted{m.shard, m.output.layerID}); err != nil && m.batches > 0 {
+			_ = m.deleteStrays() // So does the next merge.
+		}
+		return err
 	})
 	if failure != nil || m.inputs[0].tag != kv.TagApp {
 		return failure
@@ -84,7 +89,7 @@ func (m *merge) run(ctx context.Context, guard Guard) (err error) {
 	return err
 }
 
-func (m *merge) write(ctx context.Context) error {
+func (m *merge) write(ctx context.Context, put func(k, value []byte) error) error {
 	view := store.View{Shard: m.shard, Reader: m.DB}
 	apps, err := view.Apps()
 	if err != nil {
@@ -92,7 +97,7 @@ func (m *merge) write(ctx context.Context) error {
 	}
 	r := &AppRows{view: view}
 	defer r.Close() // Its errors are in r.err, and are returned below.
-	w := newLayerWriter(m.shard, m.output, m.put)
+	w := newLayerWriter(m.shard, m.output, put)
 	m.writer = w
 	for _, l := range m.inputs {
 		if l.repo != 0 {
@@ -137,50 +142,15 @@ func (m *merge) write(ctx context.Context) error {
 	return r.err
 }
 
-func (m *merge) put(k, value []byte) error {
-	if m.size >= mergedTableBytes {
-		if err := m.closeTable(); err != nil {
-			return err
-		}
-	}
-	if m.table == nil {
-		path := m.FS.PathJoin(m.Dir, fmt.Sprintf("%d-%d.sst", m.output.id, len(m.paths)))
-		table, err := pebbledb.CreateTable(m.DB, m.FS, path, compression(m.writer.rows, m.writer.bytes))
-		if err != nil {
-			return err
-		}
-		m.table, m.paths = table, append(m.paths, path)
-	}
-	m.size += len(k) + len(value)
-	return m.table.Set(k, value)
-}
-
-// compression is worth trying only on long rows. Blocks of short ones have nothing left to remove.
-func compression(rows, bytes int64) *sstable.CompressionProfile {
-	if bytes > 32*rows {
-		return sstable.FastestCompression
-	}
-	return sstable.NoCompression
-}
-
-func (m *merge) closeTable() error {
-	table := m.table
-	if m.table, m.size = nil, 0; table == nil {
-		return nil
-	}
-	return table.Close()
-}
-
-// install puts the output in the inputs' place. The tables are durable at once. The list and the deletions
-// are one batch, which a crash may lose like any other that has not been flushed.
+// install puts the output in the inputs' place. Tables are durable at once, and batches no later than what follows them.
+// The list and the deletions are one batch, which a crash may lose like any other that has not been flushed.
 func (m *merge) install() error {
 	view := store.View{Shard: m.shard, Reader: m.DB}
 	r, err := OpenAppRows(view)
 	if err != nil {
 		return err
 	}
-	list, strays := r.list, m.shard.NewWrites()
-	r.deleteUnlisted(strays)
+	list := r.list
 	if err := r.Close(); err != nil {
 		return err
 	}
@@ -188,15 +158,17 @@ func (m *merge) install() error {
 	if at < 0 || len(list.closed)-at < len(m.replaced) || !slices.EqualFunc(list.closed[at:][:len(m.replaced)], m.replaced, Layer.is) {
 		return errInputsGone
 	}
-	if err := strays.CommitLocally(m.DB); err != nil {
+	beforeIngest.Hit()
+	if m.batch != nil {
+		err = m.commitBatch()
+	} else if err = m.deleteStrays(); err == nil && len(m.paths) > 0 {
+		err = m.DB.Ingest(context.Background(), m.paths)
+	}
+	if err != nil {
 		return err
 	}
 	outputs := slices.Clip(m.passed)
-	if len(m.paths) > 0 {
-		beforeIngest.Hit()
-		if err := m.DB.Ingest(context.Background(), m.paths); err != nil {
-			return err
-		}
+	if m.output.rows > 0 {
 		outputs = append(outputs, m.output)
 		beforeListing.Hit()
 	}
@@ -218,18 +190,4 @@ func (m *merge) install() error {
 func deleteLayer(w *store.Writes, l layerID) {
 	prefix := l.prefix(nil, w.Shard).Clip()
 	w.DeleteRange(prefix.Tag(0), prefix.End())
-}
-
-// deleteUnlisted removes the merged layers that a crash, here or on the sender of a snapshot, left out of the list.
-func (r *AppRows) deleteUnlisted(w *store.Writes) {
-	all := r.view.Shard.Key(kv.TagMerged)
-	it := r.bounded(all)
-	for ok := it.First(); ok; {
-		l := layerID{kv.TagMerged, binary.BigEndian.Uint64(it.Key()[len(all):])}
-		if !slices.ContainsFunc(r.list.closed, l.is) {
-			deleteLayer(w, l)
-		}
-		ok = it.SeekGE(l.prefix(nil, r.view.Shard).End())
-	}
-	r.fail(it.Error())
 }

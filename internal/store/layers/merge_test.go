@@ -51,6 +51,7 @@ func (m *AppModel) Fill() {
 func TestPowerLossDuringAMergeLosesAndDoublesNothing(t *testing.T) {
 	storetest.EachSeed(t, 2, func(t *testing.T, d *storetest.Disk) {
 		m := NewAppModel(d).Lead()
+		m.merger.ingestAbove = -1
 		m.Fill()
 		require.NoError(t, d.DB.Flush())
 		var crashed []*AppModel
@@ -72,6 +73,34 @@ func TestPowerLossDuringAMergeLosesAndDoublesNothing(t *testing.T) {
 			require.Equal(t, d.Count(kv.TagMerged), after.Count(kv.TagMerged), "an unlisted layer is left")
 		}
 	})
+}
+
+// Two merges of one shard take turns in writing their batches, and the power is cut after each has been flushed.
+func TestSmallMergesIngestNothingAndLeaveNoStrays(t *testing.T) {
+	t.Parallel()
+	m := NewAppModel(storetest.NewDisk(t, 1)).Lead()
+	for range 8 {
+		m.Fill()
+	}
+	var crashed []*AppModel
+	other, all := m.mergeOf(0, 2), len(m.Layers())
+	require.NoError(t, m.mergeOf(2, all).run(t.Context(), func(fn func() error) error {
+		err := errors.Join(fn(), m.DB.Flush())
+		if crashed = append(crashed, m.afterPowerLoss(0)); len(crashed) == 1 {
+			require.NoError(t, other.run(t.Context(), unguarded))
+		}
+		return err
+	}))
+	require.Greater(t, len(crashed), 1, "there was one batch")
+	require.Zero(t, m.DB.Metrics().Ingest.Count)
+	m.MergeAll()
+	m.Compare()
+	for _, after := range crashed {
+		after.Compare()
+		after.Lead().MergeAll()
+		after.Compare()
+		require.Equal(t, m.Count(kv.TagMerged), after.Count(kv.TagMerged), "an unlisted layer is left")
+	}
 }
 
 func TestAMergeOfReplacedDataIsThrownAway(t *testing.T) {

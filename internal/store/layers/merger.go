@@ -59,13 +59,15 @@ type Merger struct {
 	// SpareRate, if set, replaces spareRate, for a model that cannot wait hours. Below zero there are no spare merges.
 	SpareRate atomic.Int64
 
-	status    atomic.Pointer[Status]
-	pressed   sync.Map // Shard -> *atomic.Int32; see DropPurged
-	failures  atomic.Int64
-	merged    atomic.Bool // since the last reclaiming
-	loan      pebbledb.Loan
-	leastPart int64   // for tests, in the place of leastPartBytes
-	oldRows   oldRows // belongs to the one worker that rewrites
+	status   atomic.Pointer[Status]
+	pressed  sync.Map // Shard -> *atomic.Int32; see DropPurged
+	failures atomic.Int64
+	merged   atomic.Bool // since the last reclaiming
+	loan     pebbledb.Loan
+	writing  sync.Map // of unlisted
+	// Tests put these in the place of leastPartBytes and ingestedBytes.
+	leastPart, ingestAbove int64
+	oldRows                oldRows // belongs to the one worker that rewrites
 
 	// The rest belongs to Run.
 	shards  []*candidate

@@ -48,6 +48,7 @@ func TestPowerLossAtEachSyncOfAMerge(t *testing.T) {
 	require.NoError(t, err)
 	m := NewAppModel(&storetest.Disk{View: store.View{Shard: before.Shard, Reader: db}, T: t, DB: db, FS: fs, Rand: before.Rand, Around: nil})
 	require.NoError(t, m.mergeOf(1, 4).run(t.Context(), unguarded))
+	m.merger.ingestAbove = -1
 	m.MergeAll()
 	require.NoError(t, db.Flush())
 	done.Store(true)
