@@ -15,7 +15,7 @@ import (
 )
 
 func (n *Node) openIndex() (err error) {
-	n.index, err = layers.OpenIndex(n.db, cmp.Or(n.cfg.FS, vfs.Default), filepath.Join(n.cfg.Dir, "index"), memory.Share(2<<30, 20), func(err error) {
+	n.index, err = layers.OpenIndex(n.db, cmp.Or(n.cfg.FS, vfs.Default), filepath.Join(n.cfg.Dir, "index"), cmp.Or(n.cfg.CacheBytes/2, memory.Share(2<<30, 20)), func(err error) {
 		n.cfg.Logger.Error("the node's index is damaged, so apps' reads are slower until it has been made again", "err", err)
 	})
 	return err

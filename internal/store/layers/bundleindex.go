@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,13 +25,28 @@ type bundleIndex struct {
 	layer uint64
 	used  atomic.Bool   // since the last sweep
 	count atomic.Uint32 // of bundles
+	// hashes has a bit for each counter. A count asks every shard's open layer, and nearly all lack its keys.
+	hashes [hashWords]atomic.Uint64
 
 	mu       sync.Mutex
 	arena    []byte            // is only appended to, so rows may point into it
 	numbers  map[uint64]uint32 // of keys, by their hash, or by the next one that is free
 	keys     []indexedKey
 	versions []keyVersion
-	sorted   []uint32 // the numbers of the first keys, in their order
+	sorted   []sortedKey // the first keys, in their order
+}
+
+const hashWords = 2048
+
+// sortedKey has the start of a key, which decides nearly all comparisons with no look at the rest.
+type sortedKey struct {
+	start  [2]uint32
+	number uint32
+}
+
+func startOf(k []byte) [2]uint32 {
+	start := leadOf(k)[0]
+	return [2]uint32{uint32(start >> 32), uint32(start)}
 }
 
 type indexedKey struct{ at, end, newest uint32 }
@@ -103,7 +119,10 @@ func (x *bundleIndex) addLocked(r *kv.Row, bundle uint32) {
 	var sum [binary.MaxVarintLen64]byte
 	if !known {
 		at, end := x.keepLocked(r.Key)
-		number = uint32(len(x.keys))
+		if number = uint32(len(x.keys)); appKind(r.Key) == kindCounter {
+			bit := bundleHash(r.Key)
+			x.hashes[bit/64%hashWords].Or(1 << (bit % 64))
+		}
 		x.keys, x.numbers[hash] = append(x.keys, indexedKey{at: at, end: end}), number
 	} else if version.older = x.keys[number].newest; appKind(r.Key) == kindCounter {
 		older := x.versions[version.older]
@@ -127,9 +146,16 @@ func (x *bundleIndex) keyLocked(number uint32) []byte {
 
 var bundleSeed = maphash.MakeSeed()
 
+func bundleHash(k []byte) uint64 { return maphash.Bytes(bundleSeed, k) }
+
+// mayCount reports whether there may be a counter whose key has a bundleHash.
+func (b bundles) mayCount(hash uint64) bool {
+	return b.index != nil && b.index.hashes[hash/64%hashWords].Load()>>(hash%64)&1 != 0
+}
+
 // findLocked returns a key's number, or else the hash to put it under.
 func (x *bundleIndex) findLocked(k []byte) (number uint32, hash uint64, found bool) {
-	for hash = maphash.Bytes(bundleSeed, k); ; hash++ {
+	for hash = bundleHash(k); ; hash++ {
 		if number, found = x.numbers[hash]; !found || bytes.Equal(x.keyLocked(number), k) {
 			return number, hash, found
 		}
@@ -139,28 +165,32 @@ func (x *bundleIndex) findLocked(k []byte) (number uint32, hash uint64, found bo
 // sortLocked merges the keys that have come since the last scan into sorted.
 func (x *bundleIndex) sortLocked() {
 	end := len(x.sorted)
-	fresh := make([]uint32, len(x.keys)-end)
-	starts := make([]uint64, len(fresh))
-	for i := range fresh {
-		fresh[i], starts[i] = uint32(end+i), leadOf(x.keyLocked(uint32(end + i)))[0]
+	if end == len(x.keys) {
+		return
 	}
-	slices.SortFunc(fresh, func(a, b uint32) int {
-		if order := cmp.Compare(starts[int(a)-end], starts[int(b)-end]); order != 0 {
-			return order
-		}
-		return bytes.Compare(x.keyLocked(a), x.keyLocked(b))
-	})
+	fresh := make([]sortedKey, len(x.keys)-end)
+	for i := range fresh {
+		fresh[i] = sortedKey{startOf(x.keyLocked(uint32(end + i))), uint32(end + i)}
+	}
+	slices.SortFunc(fresh, func(a, b sortedKey) int { return x.compareLocked(a, b.start, x.keyLocked(b.number)) })
 	x.sorted = append(x.sorted, fresh...)
-	for i, number := range slices.Backward(fresh) {
-		at := x.placeLocked(x.sorted[:end], x.keyLocked(number))
+	for i, k := range slices.Backward(fresh) {
+		at := x.placeLocked(x.sorted[:end], x.keyLocked(k.number))
 		copy(x.sorted[at+i+1:], x.sorted[at:end])
-		x.sorted[at+i], end = number, at
+		x.sorted[at+i], end = k, at
 	}
 }
 
-func (x *bundleIndex) placeLocked(sorted []uint32, k []byte) int {
-	at, _ := slices.BinarySearchFunc(sorted, k, func(number uint32, k []byte) int { return bytes.Compare(x.keyLocked(number), k) })
-	return at
+func (x *bundleIndex) compareLocked(a sortedKey, start [2]uint32, k []byte) int {
+	if a.start == start {
+		return bytes.Compare(x.keyLocked(a.number), k)
+	}
+	return cmp.Compare(uint64(a.start[0])<<32|uint64(a.start[1]), uint64(start[0])<<32|uint64(start[1]))
+}
+
+func (x *bundleIndex) placeLocked(sorted []sortedKey, k []byte) int {
+	start := startOf(k)
+	return sort.Search(len(sorted), func(i int) bool { return x.compareLocked(sorted[i], start, k) >= 0 })
 }
 
 // rowLocked returns a key's row as of b's last bundle. It stays valid.
@@ -200,15 +230,19 @@ func (b bundles) scan(s kv.Span, fn func(kv.Row) bool) (ended bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.sortLocked()
-	within := x.sorted[x.placeLocked(x.sorted, s.Lo):]
-	if s.Hi != nil {
-		within = within[:x.placeLocked(within, s.Hi)]
+	at, step, end := 0, 1, s.Hi
+	switch {
+	case !s.Reverse:
+		at = x.placeLocked(x.sorted, s.Lo)
+	case s.Hi == nil:
+		at, step, end = len(x.sorted)-1, -1, s.Lo
+	default:
+		at, step, end = x.placeLocked(x.sorted, s.Hi)-1, -1, s.Lo
 	}
-	for i, number := range within {
-		if s.Reverse {
-			number = within[len(within)-1-i]
-		}
-		if found, ok := b.rowLocked(number); ok && !fn(found) {
+	for start := startOf(end); at >= 0 && at < len(x.sorted); at += step {
+		if end != nil && x.compareLocked(x.sorted[at], start, end) < 0 == s.Reverse {
+			break
+		} else if found, ok := b.rowLocked(x.sorted[at].number); ok && !fn(found) {
 			return false
 		}
 	}

@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/internal/pagefile"
 )
 
 // Reading reads one app's counters and index entries in some of a node's shards, as one: the index's runs,
@@ -120,46 +122,56 @@ func inOrderOfNames(names [][]byte) []int32 {
 
 // shares passes fn all that adds to each shard's wanted counters, which are in order of name. It may pass others' too.
 func (x *Reading) shares(names [][]byte, wanted func(store.Shard) []int32, fn func(counter int32, s store.Shard, value int64)) {
-	all, inRuns := make([][]byte, len(names)), make([]bool, len(names))
+	all, hashes, inRuns := make([][]byte, len(names)), make([]uint64, len(names)), make([]bool, len(names))
 	var buf kv.Key
 	var keys [][]byte
+	var sought []int32
 	for i := range x.shards {
 		r := &x.shards[i]
 		s := r.view.Shard
-		counters := wanted(s)
-		keys = keys[:0]
+		counters, indexed := wanted(s), x.since[s] != 0
 		for _, counter := range counters {
 			if from := len(buf); all[counter] == nil {
 				buf = Space{App: x.app}.counter(buf, names[counter])
-				all[counter] = buf[from:].Clip()
+				all[counter], hashes[counter] = buf[from:].Clip(), bundleHash(buf[from:])
 			}
-			keys, inRuns[counter] = append(keys, all[counter]), inRuns[counter] || x.since[s] != 0
+			inRuns[counter] = inRuns[counter] || indexed
 		}
-		for l := 0; l < len(r.layers) && len(keys) > 0; l++ {
-			r.find(&r.layers[l], keys, func(n int, found kv.Row) { fn(counters[n], s, codec.Varint(found.Value)) })
+		for l := 0; l < len(r.layers) && len(counters) > 0; l++ {
+			keys, sought = keys[:0], sought[:0]
+			bundles, bundled := r.bundlesOf(r.layers[l].layerID)
+			for _, counter := range counters {
+				if !bundled || bundles.mayCount(hashes[counter]) {
+					keys, sought = append(keys, all[counter]), append(sought, counter)
+				}
+			}
+			if len(keys) > 0 {
+				r.find(&r.layers[l], keys, func(n int, found kv.Row) { fn(sought[n], s, codec.Varint(found.Value)) })
+			}
 		}
 	}
 	if len(x.runs) == 0 {
 		return
 	}
-	c := &x.index.newCursors(x.runs[:1])[0]
-	for counter, k := range all {
-		if !inRuns[counter] {
-			continue
-		}
-		buf = widen(buf[len(buf):], k, 0)
-		name := nameOf(buf)
-		span := kv.Span{Lo: buf, Hi: append(kv.Key(name).Clip(), 0, 2)}
-		for _, c.layer = range x.runs {
-			run := c.layer.run
-			for ok := run.mayCount(name, span) && c.start(x.index, span, leastAhead); ok; ok = c.next(x.index) {
-				if row := &c.rows[c.at]; run.counts(x.since, shardOf(row.Key)) {
-					fn(int32(counter), shardOf(row.Key), codec.Varint(row.Value))
+	spans, sought := make([]kv.Span, len(names)), slices.DeleteFunc(inOrderOfNames(names), func(counter int32) bool { return !inRuns[counter] })
+	for _, counter := range sought {
+		lo := widen(make(kv.Key, 0, 2*len(all[counter])+2*wideSuffix), all[counter], 0)
+		spans[counter] = kv.Span{Lo: lo, Hi: append(append(lo[len(lo):], nameOf(lo)...), 0, 2)}
+	}
+	pages := sparePages.Get().(*pagefile.Buffer)
+	defer sparePages.Put(pages)
+	for _, l := range x.runs {
+		for _, counter := range sought {
+			x.index.fail(l.run.shares(spans[counter], &x.index.page, pages, func(s store.Shard, value int64) {
+				if l.run.counts(x.since, s) {
+					fn(counter, s, value)
 				}
-			}
+			}))
 		}
 	}
 }
+
+var sparePages = sync.Pool{New: func() any { return new(pagefile.Buffer) }}
 
 // ExpiringSums is Sums for expiring counters.
 func (x *Reading) ExpiringSums(names [][]byte, now time.Time) []int64 {

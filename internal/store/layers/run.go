@@ -83,14 +83,64 @@ func (r *run) partAt(s kv.Span) int {
 	return pagefile.Range(s).Place(len(r.Parts), func(i int) []byte { return r.Parts[i].From })
 }
 
-// mayCount reports whether the run may have shares of the counter whose wide keys lie in a span.
-func (r *run) mayCount(name []byte, s kv.Span) bool {
+// mayCount reports whether the run may have shares of the counter whose wide keys are a span.
+func (r *run) mayCount(s kv.Span) bool {
 	for i := r.partAt(s); i < len(r.Parts) && bytes.Compare(r.Parts[i].From, s.Hi) < 0; i++ {
-		if filter := r.Parts[i].file.filter; len(filter) == 0 || keyFilter.MayContain(pebble.TableFilter, filter, name) {
+		if filter := r.Parts[i].file.filter; len(filter) == 0 || keyFilter.MayContain(pebble.TableFilter, filter, nameOf(s.Lo)) {
 			return true
 		}
 	}
 	return false
+}
+
+// shares passes fn those of such a counter.
+func (r *run) shares(s kv.Span, rows *pageReader, buf *pagefile.Buffer, fn func(store.Shard, int64)) (err error) {
+	if !r.mayCount(s) {
+		return nil
+	}
+	s = r.within(s)
+	for left := s; left.Lo != nil && err == nil; r.reads.Add(1) {
+		left.Lo, err = r.read(left, 0, buf, func(page []byte) {
+			rows.reset(page)
+			for rows.skipBlocksBefore(s.Lo); rows.next() && bytes.Compare(rows.Key, s.Hi) < 0; {
+				if bytes.Compare(rows.Key, s.Lo) >= 0 {
+					fn(shardOf(rows.Key), codec.Varint(rows.Value))
+				}
+			}
+		})
+	}
+	return err
+}
+
+// within leaves out the keys before the run's first, which its file may still have.
+func (r *run) within(s kv.Span) kv.Span {
+	if from := r.Parts[0].From; bytes.Compare(s.Lo, from) < 0 {
+		s.Lo = from
+	}
+	return s
+}
+
+// read is [pagefile.File.Read] for a span within the run. A failure drops the index.
+func (r *run) read(s kv.Span, ahead int, buf *pagefile.Buffer, fn func(page []byte)) (rest []byte, err error) {
+	if s.Hi != nil && bytes.Compare(s.Lo, s.Hi) >= 0 {
+		return nil, nil
+	}
+	at, left := r.partAt(s), pagefile.Range(s)
+	f := r.Parts[at].file
+	if rest, err = f.Read(left, ahead, buf, fn); err != nil { // A disk may fail a read only now and then.
+		rest, err = f.Read(left, ahead, buf, fn)
+	}
+	switch {
+	case err != nil:
+		f.index.drop(f, err)
+		return nil, ErrIndexDropped
+	case rest != nil:
+	case left.Reverse && at > 0 && left.Splits(r.Parts[at].From):
+		rest = r.Parts[at].From
+	case !left.Reverse && at+1 < len(r.Parts) && left.Splits(r.Parts[at+1].From):
+		rest = r.Parts[at+1].From
+	}
+	return rest, nil
 }
 
 // from returns what is left of the run without the keys before one.
@@ -104,36 +154,19 @@ func (r *run) from(k []byte) *run {
 
 // fetchPages is fetchBlocks for a run.
 func (c *layerCursor) fetchPages(r *AppRows) {
-	parts := c.layer.run.Parts
-	if from := parts[0].From; !c.begun && bytes.Compare(c.span.Lo, from) < 0 {
-		c.span.Lo, c.wanted.Lo = from, from
+	run := c.layer.run
+	if !c.begun {
+		c.span = run.within(c.span)
+		c.wanted = c.span
 	}
-	c.begun, c.blocks = true, c.spareBlocks[:0]
-	if c.ended = c.span.Hi != nil && bytes.Compare(c.span.Lo, c.span.Hi) >= 0; c.ended {
-		return
+	if c.begun, c.blocks = true, c.spareBlocks[:0]; c.merging == 0 {
+		run.reads.Add(1)
 	}
-	at, left := c.layer.run.partAt(c.span), pagefile.Range(c.span)
-	if c.merging == 0 {
-		c.layer.run.reads.Add(1)
-	}
-	f := parts[at].file
-	buf, add := turn(&c.fetched), func(page []byte) { c.addBlocks(&r.page, page) }
-	rest, err := f.Read(left, c.ahead, buf, add)
-	if err != nil { // A disk may fail a read only now and then.
-		c.blocks = c.blocks[:0]
-		rest, err = f.Read(left, c.ahead, buf, add)
-	}
-	switch {
-	case err != nil:
-		f.index.drop(f, err)
-		r.fail(ErrIndexDropped)
-	case rest != nil:
-	case left.Reverse && at > 0 && left.Splits(parts[at].From):
-		rest = parts[at].From
-	case !left.Reverse && at+1 < len(parts) && left.Splits(parts[at+1].From):
-		rest = parts[at+1].From
-	}
-	if c.spareBlocks, c.ended, c.ahead = c.blocks, rest == nil, min(4*c.ahead, mostAhead); left.Reverse {
+	buf := turn(&c.fetched)
+	pages := pagefile.Buffer{Bytes: *buf}
+	rest, err := run.read(c.span, c.ahead, &pages, func(page []byte) { c.addBlocks(&r.page, page) })
+	r.fail(err)
+	if *buf, c.spareBlocks, c.ended, c.ahead = pages.Bytes, c.blocks, rest == nil, min(4*c.ahead, mostAhead); c.span.Reverse {
 		c.span.Hi = rest
 	} else {
 		c.span.Lo = rest

@@ -169,9 +169,16 @@ func (r Range) Splits(label []byte) bool {
 	return r.Hi == nil || bytes.Compare(label, r.Hi) < 0
 }
 
-// Read passes fn the first pages of a range, in its direction: one, and more up to about so many bytes. They lie in buf.
+// Buffer holds the pages of the last read, which the next need not read again.
+type Buffer struct {
+	Bytes []byte
+	file  uint64
+	at    place
+}
+
+// Read passes fn the first pages of a range, in its direction: one, and more up to about so many bytes. If it fails, it has passed none.
 // It returns the label at which the range's other pages begin, or nil if there are none.
-func (f *File) Read(r Range, ahead int, buf *[]byte, fn func(page []byte)) (rest []byte, err error) {
+func (f *File) Read(r Range, ahead int, buf *Buffer, fn func(page []byte)) (rest []byte, err error) {
 	n := f.root
 	// edge returns the label between a child and the next in the range's direction, if there is one.
 	edge := func(i int) []byte {
@@ -201,18 +208,22 @@ func (f *File) Read(r Range, ahead int, buf *[]byte, fn func(page []byte)) (rest
 			break
 		}
 	}
-	start := n.place(min(first, last)).offset
-	*buf = slices.Grow((*buf)[:0], size)[:size]
-	if err := f.readAt(*buf, start); err != nil {
-		return nil, err
-	}
-	for i := first; i != last+step; i += step {
-		at := n.place(i)
-		page, err := f.check((*buf)[at.offset-start:][:at.size], at.offset)
+	all := place{n.place(min(first, last)).offset, size}
+	piece := func(i int) []byte { return buf.Bytes[n.place(i).offset-all.offset:][:n.place(i).size] }
+	if buf.file != f.id || buf.at != all {
+		*buf = Buffer{Bytes: slices.Grow(buf.Bytes[:0], size)[:size]}
+		err = f.readAt(buf.Bytes, all.offset)
+		for i := first; i != last+step && err == nil; i += step {
+			_, err = f.check(piece(i), n.place(i).offset)
+		}
 		if err != nil {
 			return nil, err
 		}
-		fn(page)
+		buf.file, buf.at = f.id, all
+	}
+	for i := first; i != last+step; i += step {
+		page := piece(i)
+		fn(slices.Clip(page[:len(page)-sumBytes]))
 	}
 	if rest == nil || !r.Splits(rest) {
 		return nil, nil

@@ -26,7 +26,7 @@ func written(t *testing.T, pages, labelBytes int) (fs vfs.FS, labels [][]byte, s
 }
 
 func readAll(f *File, r Range, ahead int) (pages [][]byte, _ error) {
-	for buf := new([]byte); ; {
+	for buf := new(Buffer); ; {
 		rest, err := f.Read(r, ahead, buf, func(page []byte) { pages = append(pages, bytes.Clone(page)) })
 		if rest == nil {
 			return pages, err
