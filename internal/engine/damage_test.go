@@ -122,11 +122,11 @@ func (w *world) flipAt(suffix string, eighths int) (name string) {
 	require.NoError(w.t, w.node.stopWork())
 	w.node.close = sync.OnceValue(w.node.db.Close)
 	require.NoError(w.t, w.node.db.Compact(w.t.Context(), []byte{0}, []byte{0xff, 0xff, 0xff}, false))
-	files := w.tables(0, 0xff)
-	if suffix == ".blob" {
+	files, err := filepath.Glob(filepath.Join(w.cfg.Dir, "data", "*"+suffix))
+	if require.NoError(w.t, err); suffix == ".blob" {
 		files = w.packFiles()
 	} else if suffix == ofLayers {
-		files = w.tables(0x40, 0xc0)
+		files = w.layerTables()
 	} else if suffix == ofPages {
 		files = w.blobFiles(0x40, 0x80)
 	}
@@ -148,8 +148,8 @@ func (w *world) flipAt(suffix string, eighths int) (name string) {
 // These stand for suffixes, and pick the tables of stages and merged layers, or the blob files with the stages' pages.
 const ofLayers, ofPages = "layers", "pages"
 
-func (w *world) tables(from, to byte) (files []string) {
-	levels, err := w.node.db.SSTables(pebble.WithKeyRangeFilter([]byte{from}, []byte{to}))
+func (w *world) layerTables() (files []string) {
+	levels, err := w.node.db.SSTables(pebble.WithKeyRangeFilter([]byte{0x40}, []byte{0xc0}))
 	require.NoError(w.t, err)
 	for _, table := range slices.Concat(levels...) {
 		files = append(files, filepath.Join(w.cfg.Dir, "data", table.BackingSSTNum.String()+".sst"))

@@ -43,7 +43,7 @@ type urgency int
 const (
 	due     urgency = iota // to bound what reads cost, with few writes
 	rewrite                // to take deleted rows off the disk, or rows out of format 1
-	spare                  // to make reads cheaper still on a node that has no index, with the writes that can be spared
+	spare                  // to save space and make apps' own reads cheaper, with the writes that can be spared
 	take                   // into the index
 )
 
@@ -98,7 +98,11 @@ func (p *planner) choose(u urgency, room int64) plan {
 	}
 	var widest, cheapest plan
 	idle := 0
-	for rest := p.layers; len(rest) > 0; rest = rest[1:] {
+	rest := p.layers
+	if u == spare && p.covered > 0 {
+		rest = rest[:p.covered] // The index is about to take the others.
+	}
+	for ; len(rest) > 0; rest = rest[1:] {
 		if idle == 0 {
 			idle = p.idle(rest)
 		}

@@ -155,7 +155,7 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
-			m.credit = min(m.credit+cmp.Or(m.SpareRate.Load(), spareRate)/int64(time.Second/planEvery), spareBytes)
+			m.credit = min(m.credit+cmp.Or(m.SpareRate.Load(), m.spareRate())/int64(time.Second/planEvery), spareBytes)
 			m.ticked = true
 			m.surveyAll()
 		case r := <-results:
@@ -165,6 +165,16 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 			}
 		}
 	}
+}
+
+func (m *Merger) indexing() bool { return m.Index != nil && m.Indexing() }
+
+// spareRate is lower with an index, since no count or scan reads the layers then.
+func (m *Merger) spareRate() int64 {
+	if m.indexing() {
+		return spareRate / 4
+	}
+	return spareRate
 }
 
 func (m *Merger) ended(r mergeResult) {
@@ -277,7 +287,7 @@ func (m *Merger) busyIn(s store.Shard) map[layerID]bool {
 
 // plan starts a merge for each free worker that has one to make, first in the shards with the most layers.
 func (m *Merger) plan(workerPools []*workerPool, start func(job, func(context.Context) error)) {
-	status, indexing := Status{}, m.Index != nil && m.Indexing()
+	status := Status{}
 	if e := m.Index.look(); e != nil {
 		status.Runs, status.Behind = len(e.Runs), len(e.Runs) >= strainedRuns
 		for _, r := range e.Runs {
@@ -295,7 +305,7 @@ func (m *Merger) plan(workerPools []*workerPool, start func(job, func(context.Co
 	slices.SortStableFunc(candidates, func(a, b *candidate) int { return len(b.layers) - len(a.layers) })
 	room := m.roomLeft()
 	// Takings wait for the next tick, so that they are few and large, unless there is much to take.
-	taking := indexing && !time.Now().Before(m.takeAt) && (m.ticked || status.Unindexed >= mostTaken)
+	taking := m.indexing() && !time.Now().Before(m.takeAt) && (m.ticked || status.Unindexed >= mostTaken)
 	m.ticked = false
 	for _, workerPool := range workerPools {
 		for workerPool.free > 0 && workerPool.urgency == take && taking {
@@ -306,7 +316,7 @@ func (m *Merger) plan(workerPools []*workerPool, start func(job, func(context.Co
 			m.running[t], workerPool.free, room = workerPool, workerPool.free-1, room-t.bytes
 			start(t, t.run)
 		}
-		for workerPool.free > 0 && workerPool.urgency != take && (workerPool.urgency != spare || !indexing && m.credit > 0 && m.SpareRate.Load() >= 0) {
+		for workerPool.free > 0 && workerPool.urgency != take && (workerPool.urgency != spare || m.credit > 0 && m.SpareRate.Load() >= 0) {
 			c, p := choose(candidates, workerPool.urgency, min(room, workerPool.largest))
 			if c == nil {
 				break
