@@ -51,6 +51,13 @@ Bounds: runs are merged whatever they cost at 32, and backfill waits at 56. A ta
    The first takes four days at full size. The second writes each row 17 times in a load that hosts' limits hold back, since that looks like rest.
 3. **For deletions,** as above.
 
+## The shards' own layers
+
+- **Merges no longer ingest,** up to 256 MB. No write of any shard becomes visible while Pebble ingests a table, and 89% of applies over 50 ms waited for that. They now go through the memtable, and a flush gives each layer tables of its own.
+  Larger ones still ingest, since flushes would leave them in files of 8 MB for good. By arithmetic that is one ingestion for each 270 MB of app rows, where there was one for each few MB.
+  We thought of putting the output into blob files, as stages are. Long-lived pages would there keep dead stages on the disk.
+- **Spare merges stay, at a quarter of their rate.** We first deleted them. The model then kept 72 B a record in layers, where it had settled at 57. And a commit looks for its private keys in each layer that has its repo.
+
 ## For counts of ranges, later
 
 Every entry carries its repo and shard in the key, and a walk yields them in order without reading values or owners. So counting a range, or its distinct repos, is a walk into a bitmap.

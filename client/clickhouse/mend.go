@@ -52,7 +52,7 @@ func mendColumn(name, kind string, summing bool) (c mendedColumn, ok bool) {
 		if !simple {
 			function += "MergeState"
 		}
-		return mendedColumn{value: function + `If` + parameters + `(` + name + `, _weight = 0)`}, ignoresRepeats.MatchString(parts[2]) && !(simple && summing)
+		return mendedColumn{value: function + `If` + parameters + `(` + name + `, _weight = 0)`}, ignoresRepeats.MatchString(parts[2]) && (!simple || !summing)
 	case simple:
 		return mendColumn(name, of, true)
 	}

@@ -405,7 +405,7 @@ func (n *testNode) liveThrough(steps int) {
 	for range steps {
 		m := n.shards[n.Rand.IntN(len(n.shards))]
 		switch choice, repo := n.Rand.IntN(40), 1+n.Rand.Uint32N(3); {
-		case choice < 14 && !(repo == 2 && purged[m.Shard]):
+		case choice < 14 && (repo != 2 || !purged[m.Shard]):
 			n.change(m, repo, []int{20, 600}[choice%2], choice%3*(choice%2))
 		case choice < 16:
 			m.Lead()
@@ -467,7 +467,7 @@ func (n *testNode) liveThrough(steps int) {
 }
 
 // running runs the node's merger until the test ends.
-func (n *testNode) running() *testNode {
+func (n *testNode) running() {
 	ctx, stop := context.WithCancel(n.T.Context())
 	var merger sync.WaitGroup
 	merger.Go(func() { n.Run(ctx, len(n.wipes)) })
@@ -475,7 +475,6 @@ func (n *testNode) running() *testNode {
 		stop()
 		merger.Wait()
 	})
-	return n
 }
 
 func (n *testNode) fill() *testNode {

@@ -44,7 +44,7 @@ const (
 	// endedCode is that of an input that has no row.
 	endedCode = code(math.MaxUint64)
 
-	_ = uint(inputMask + 1 - max(mostInputs, mostTaken))
+	_ uint = inputMask + 1 - max(mostInputs, mostTaken)
 )
 
 const (
