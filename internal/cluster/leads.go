@@ -17,7 +17,7 @@ const (
 	leadsPerRound = 4
 	// A move costs its shard a moment's work. So while any node is behind, the whole cluster makes one in moveSpacing.
 	moveSpacing = time.Second
-	// reliefBacklog is how far behind a node must be to lose a lead for it.
+	// reliefBacklog is how far behind a node must be to lose a lead for it. It also spaces such moves, so that the taker's load has time to show.
 	reliefBacklog = 3 * time.Second
 	// yieldTime bounds the wait for a voter with newer apps that is slow to take a lead.
 	yieldTime = 8 * time.Second
@@ -41,9 +41,12 @@ type leadMove struct {
 type mover struct{ movedAt time.Time }
 
 func (m *mover) plan(p *picture, ready func(NodeID) bool, now time.Time) map[NodeID][]leadMove {
-	moves, early := p.planLeads(ready), p.anyBehind() && now.Sub(m.movedAt) < moveSpacing
+	moves, behind, since := p.planLeads(ready), p.anyBehind(), now.Sub(m.movedAt)
+	early := func(move leadMove) bool {
+		return behind && move.optional && (since < moveSpacing || move.Relief && since < reliefBacklog)
+	}
 	for id := range moves {
-		if moves[id] = slices.DeleteFunc(moves[id], func(move leadMove) bool { return early && move.optional }); len(moves[id]) > 0 {
+		if moves[id] = slices.DeleteFunc(moves[id], early); len(moves[id]) > 0 {
 			m.movedAt = now
 		}
 	}
@@ -89,7 +92,9 @@ func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 				continue
 			}
 			w := p.work(id)
-			spare := p.reluctance(id) == eager && !w.Relieved && (!behind || !w.behind() && w.Busy < fullBusy)
+			// A node that was relieved takes leads again from one that now needs it, and has more.
+			rests := w.Relieved && (!needsRelief(g.Leader) || leads[g.Leader]-leads[id] < 2)
+			spare := p.reluctance(id) == eager && !rests && (!behind || !w.behind() && w.Busy < fullBusy)
 			if (forced || ready(id) && (spare || flawed && p.reluctance(id) < unfit)) &&
 				(to == 0 || cmp.Or(cmp.Compare(p.reluctance(id), p.reluctance(to)), leads[id]-leads[to]) < 0) {
 				to = id

@@ -111,6 +111,14 @@ func TestWhileANodeIsBehindLeadsMoveOneAtATime(t *testing.T) {
 	require.Equal(t, leadsPerRound, count(time.Minute), "broken hardware does not wait")
 }
 
+func TestANodeThatHasTakenTooMuchGivesItBack(t *testing.T) {
+	m := newLoadedModel(t, 3)
+	m.run(30*time.Second, func(id NodeID, _ int) float64 { return map[bool]float64{true: 0.01, false: 0.06}[id == 1] })
+	require.Greater(t, m.moves, 4)
+	require.LessOrEqual(t, m.moves, int(30*time.Second/reliefBacklog), "its load must have time to show")
+	require.False(t, m.run(2*time.Minute, func(NodeID, int) float64 { return 0.04 }).anyBehind())
+}
+
 func TestAReturningNodeTakesLeadsFromTheNodeWithMostFirst(t *testing.T) {
 	m := newLoadedModel(t, 3)
 	for slot := range m.layout.Shards {
