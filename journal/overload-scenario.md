@@ -32,3 +32,30 @@ Cutting the wait short when another relay fails was not built: it would miss a f
 | A host's stream opened when its commits stopped or came late, unless the *owner's* shards were slow. | Nodes say in their reports that they are behind, and a stop of the process counts as that. |
 
 [Fitness](fitness.md#busy-is-not-broken) and [the planner](relief.md#replaced-leads-leave-a-node-that-is-behind) have the rest.
+
+## It still fails
+
+One run of each build, side by side on 16 cores each. The host withheld about a fifth of the CPU, so the rates are rough. Both met the deadline of 290 s before they had caught up after the stop.
+
+| | 886c3343 | With the above, and the live pool |
+|---|---|---|
+| Best rate, commits/s | 11,100 | 7,700 |
+| Worst 5 s as a share of it: at 150%, after that, after the stop | 0.49, 0.37, 0.27 | 0.41, 0.38, 0.28 |
+| Verdicts of unfit; borrowings; leads moved for relief | 8; 2; 12 | 0; 0; 3 |
+| Elections; hosts' streams open, sampled every 8 s | Not counted | 0; 0 |
+
+So the reactions are gone, and **they were not what holds throughput down,** as the review's trial had hinted. Up to the first move, no frame was read twice, and the three nodes applied 1,400 to 2,700 commits/s each, rising and falling together.
+They used 4.2 to 4.7 of their 6 cores while 20 s behind. Where they waited is untraced, and so is the lower best rate.
+
+The run also showed a fault of the new planner. The first node to catch up took three leads in three seconds, before its load showed. After the stop it led eight shards and stayed 28 s behind, beside two idle peers that counted as relieved and so took nothing.
+Such moves are now 3 s apart, and a relieved node takes leads from one that is behind and has two more. Only the planner's model has run since.
+
+A scaled-down run on four cores says nothing about goodput, since the simulator alone needs a core and a half.
+
+## Rehearsals of the drill
+
+Five nodes and the recorder on four cores, which they filled at 600 commits/s. Both runs failed, and were late before any fault too.
+
+- **`gray`**, four steps: the longest lags were 4.5 s (disk), 6.8 s (lossy, all in repairs), 11.8 s (cpu) and 5.5 s (reader-cpu). The starved node was found only after 10 s. Its late timers cannot add up to more than a second,
+  and those of its crowded peers, times three, probably came near that. The measure is now the median lateness, which crowding hardly raises.
+- **`procedures`** at 300 commits/s: up to 9.0 s in the drain. The export of the exclusions had not ended when the other nodes stopped, 2 s after it began; why is untraced. Its node stayed up, so the restore was rightly refused, and the rest of the record is of a new cluster.

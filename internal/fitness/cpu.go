@@ -76,13 +76,15 @@ func (c *Cores) note(asked, took, usedPerCore, queueing time.Duration) {
 	c.next = (c.next + 1) % len(c.naps)
 }
 
-// Withheld is how late the last naps were, as far as the process was not using its cores.
+// Withheld is how late the last naps were, as far as the process was not using its cores. It goes by their
+// median, since cores that are merely crowded make a few naps very late, and a starved node's all are.
 func (c *Cores) Withheld() time.Duration {
-	var overrun, unused time.Duration
+	var overruns []time.Duration
+	var unused time.Duration
 	for _, n := range c.naps {
-		overrun, unused = overrun+n.overrun, unused+n.unused
+		overruns, unused = append(overruns, max(n.overrun, 0)), unused+n.unused
 	}
-	return max(0, min(overrun, unused))
+	return max(0, min(Median(overruns)*time.Duration(len(overruns)), unused))
 }
 
 // Queueing is by how much the process's own work may lately have stretched a wait for something else.

@@ -46,6 +46,14 @@ func TestLateTimersAreAFlawOnlyIfTheProcessDidNotGetItsCores(t *testing.T) {
 	}
 }
 
+func TestAFewVeryLateTimersAreNoShortageOfCPU(t *testing.T) {
+	var c Cores
+	for i := range c.naps {
+		c.note(50*time.Millisecond, time.Duration(50+i%3/2*100)*time.Millisecond, 0, 0)
+	}
+	require.Zero(t, c.Withheld())
+}
+
 func TestJitterThatAllShareMakesNoNodeDistant(t *testing.T) {
 	const jitter = 20 * time.Millisecond
 	g, r := newGroup(3), testenv.Rand(t)

@@ -26,8 +26,11 @@ func (h *Host) uptime() time.Duration { return time.Since(h.opened) }
 
 // watchFitness judges the node once a tick. A nap of a whole tick could keep in step with a CPU quota.
 func (h *Host) watchFitness() {
-	for cores := new(fitness.Cores); cores.Nap(h.ctx, h.cfg.Tick/2) && cores.Nap(h.ctx, h.cfg.Tick/2); {
-		h.checkFitness(cores)
+	var cores fitness.Cores
+	for naps := 0; cores.Nap(h.ctx, h.cfg.Tick/2); naps++ {
+		if naps%2 == 0 {
+			h.checkFitness(&cores)
+		}
 	}
 }
 
