@@ -57,5 +57,5 @@ A scaled-down run on four cores says nothing about goodput, since the simulator 
 Five nodes and the recorder on four cores, which they filled at 600 commits/s. Both runs failed, and were late before any fault too.
 
 - **`gray`**, four steps: the longest lags were 4.5 s (disk), 6.8 s (lossy, all in repairs), 11.8 s (cpu) and 5.5 s (reader-cpu). The starved node was found only after 10 s. Its late timers cannot add up to more than a second,
-  and those of its crowded peers, times three, probably came near that. The measure is now the median lateness, which crowding hardly raises.
+  and those of its crowded peers, times three, probably came near that. The measure is now the median lateness, which crowding hardly raises. Over 20 naps that took 4.4 s in one run, so it is now over 10, which has not been rehearsed.
 - **`procedures`** at 300 commits/s: up to 9.0 s in the drain. The export of the exclusions had not ended when the other nodes stopped, 2 s after it began; why is untraced. Its node stayed up, so the restore was rightly refused, and the rest of the record is of a new cluster.

@@ -3,6 +3,7 @@ package fitness
 import (
 	"context"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -81,10 +82,10 @@ func (c *Cores) note(asked, took, usedPerCore, queueing time.Duration) {
 func (c *Cores) Withheld() time.Duration {
 	var overruns []time.Duration
 	var unused time.Duration
-	for _, n := range c.naps {
+	for _, n := range slices.Concat(c.naps[c.next:], c.naps[:c.next])[len(c.naps)/2:] { // A starved node's naps are few.
 		overruns, unused = append(overruns, max(n.overrun, 0)), unused+n.unused
 	}
-	return max(0, min(Median(overruns)*time.Duration(len(overruns)), unused))
+	return 2 * max(0, min(Median(overruns)*time.Duration(len(overruns)), unused))
 }
 
 // Queueing is by how much the process's own work may lately have stretched a wait for something else.
