@@ -19,6 +19,7 @@ Commits were once 12 s late when one relay's socket had been silent for half a m
 It does when the relay's new connections are silent too, for 23 s. The wait before each next try doubles, the second relay's fall does not cut it short, and commits were 12.5 s late.
 
 **Fix.** A connection that has not repeated the frame at the cursor has shown nothing. On a relay that has been busy it is now replaced every 3 s, which is how often one that is down is tried. The wait still doubles on a relay that answers and is only quiet.
+`relay/in-turn` then passed on four shared cores, with at most 1.8 s of lag (one run).
 Cutting the wait short when another relay fails was not built: it would miss a first relay that recovers after the second has gone.
 
 ## What no longer reacts to a backlog
