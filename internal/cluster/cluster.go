@@ -192,7 +192,7 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 	c.host, err = replica.Open(replica.Config{
 		Dir: cfg.FS.PathJoin(cfg.Dir, raftDir), FS: cfg.FS, DB: cfg.DB, Format1: c.file.Format == 1,
 		Transport: &transport{c: c}, OnLead: c.onLead, Placed: c.placed, SameZone: c.sameZone, MayHaveGrown: c.mayHaveGrown, OnWrite: cfg.OnWrite, Watcher: cfg.Watcher, OnUnreadable: cfg.OnUnreadable,
-		Overloaded: cfg.Overloaded, Strain: cfg.Strain, Borrowed: cfg.Borrowed, Work: c.work, Logger: c.log,
+		Sched: cfg.Sched, Strain: cfg.Strain, Borrowed: cfg.Borrowed, Work: c.work, Logger: c.log,
 		OnOutdated: func() {
 			c.fail(fmt.Errorf("another node runs on a copy of %s, or this one on a copy of its directory, and the other has taken this one's place: "+
 				"keep only one of the two, and give a new node an empty directory", cfg.Dir))

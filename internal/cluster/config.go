@@ -21,6 +21,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/fitness"
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -66,11 +67,11 @@ type Config struct {
 	Apps func(clusterVersion int) []string
 	// OnLead is as in package replica, for shards only.
 	OnLead func(shard int, lead *replica.Lead)
-	// Watcher, OnWrite, OnUnreadable, Overloaded, Strain and Borrowed are as in package replica.
+	// Watcher, OnWrite, OnUnreadable, Sched, Strain and Borrowed are as in package replica.
 	Watcher      replica.Watcher
 	OnWrite      func(shard uint16, batch []byte)
 	OnUnreadable func(shard uint16, err error)
-	Overloaded   func() bool
+	Sched        *sched.Scheduler
 	// Busy gives the share of the cores that is in use. If it is nil, the machine's are measured.
 	Busy     func() float64
 	Strain   func() string

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
@@ -142,12 +143,13 @@ func TestADamagedCopyIsRepairedBeforeItsCollectionsChange(t *testing.T) {
 }
 
 func TestAGapIsRepairedWhileAFetchForNewCollectionsYields(t *testing.T) {
-	w := newWorld(t, sized(65, 1, 50), func(c *Config) { c.Collections = []string{postCollection} })
+	disk := &nearlyFull{FS: vfs.Default}
+	w := newWorld(t, sized(65, 1, 50), func(c *Config) { c.Collections, c.FS = []string{postCollection}, disk })
 	w.converge()
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "host-down", Host: "all", Name: "down"}))
 	require.NoError(t, w.node.SetCollections(t.Context(), []string{"*"}))
 	w.awaitKept(func(k query.Kept) bool { return k.Checked == 1 && k.ToFetch == 1 })
-	w.node.env.Pacer.Behind(time.Now().Add(time.Hour))
+	disk.low.Store(true)
 	w.eventually(func() error {
 		if w.node.Stats().Paused == "" {
 			return errors.New("nothing is yielding")

@@ -12,8 +12,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/hosts"
-	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard"
 )
 
@@ -52,7 +52,7 @@ func (c *Config) env() (*shard.Env, error) {
 	}
 	env := &shard.Env{
 		TempDir: filepath.Join(c.Dir, tempDirName), Logger: c.Logger, Apps: c.Apps,
-		Limits: c.logLimits(), Chosen: c.Chosen, Signal: c.Signal, WholeNetwork: c.WholeNetwork, Collections: filter, Pacer: pace.New(),
+		Limits: c.logLimits(), Chosen: c.Chosen, Signal: c.Signal, WholeNetwork: c.WholeNetwork, Collections: filter, Sched: sched.New(),
 	}
 	if c.SeedFrom != "" {
 		if env.Seed, err = hosts.Name(c.SeedFrom); err != nil {

@@ -11,7 +11,7 @@ import (
 // relayDelays has the age in seconds at which each relay's commits arrive, for those that bring enough to tell.
 func (n *Node) relayDelays() map[string]float64 {
 	seconds, correction := map[string]float64{}, n.env.Wall.Agreed().Sub(clock.Steady(time.Now()).Round(0))
-	for relay, delay := range n.env.Pacer.StreamDelays() {
+	for relay, delay := range n.env.Sched.StreamDelays() {
 		seconds[relay] = max(delay+correction, 0).Round(time.Millisecond).Seconds()
 	}
 	return seconds

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/labels"
 	"github.com/larkfeed/atmirror/internal/machine"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -96,7 +97,7 @@ func (ls *labelling) follower(did string) *labels.Follower {
 			return conn, err
 		},
 		Yield: func(ctx context.Context) error {
-			return n.env.Pacer.Yield(ctx, func() string { return n.cluster.Replicas().Health().Strain })
+			return n.yieldAs(ctx, sched.Load)
 		},
 		Places: func(ctx context.Context, labeler string) (map[int]labels.Place, error) {
 			places, _, err := gather(ctx, n, ls.place, forAll(n, labeler))

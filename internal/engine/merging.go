@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"path/filepath"
 
@@ -9,13 +10,19 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
+func (n *Node) tablesFS() vfs.FS {
+	return pebbledb.TakingTurns(cmp.Or(n.cfg.FS, vfs.Default), n.env.Sched)
+}
+
 func (n *Node) openIndex() (err error) {
-	n.index, err = layers.OpenIndex(n.db, cmp.Or(n.cfg.FS, vfs.Default), filepath.Join(n.cfg.Dir, "index"), cmp.Or(n.cfg.CacheBytes/2, memory.Share(2<<30, 20)), func(err error) {
+	n.index, err = layers.OpenIndex(n.db, n.tablesFS(), filepath.Join(n.cfg.Dir, "index"), cmp.Or(n.cfg.CacheBytes/2, memory.Share(2<<30, 20)), func(err error) {
 		n.cfg.Logger.Error("the node's index is damaged, so apps' reads are slower until it has been made again", "err", err)
 	})
 	return err
@@ -23,8 +30,8 @@ func (n *Node) openIndex() (err error) {
 
 func (n *Node) newMerger() *layers.Merger {
 	return &layers.Merger{
-		DB: n.db, FS: cmp.Or(n.cfg.FS, vfs.Default), Dir: filepath.Join(n.env.TempDir, "merges"), Overloaded: n.env.Pacer.Overloaded,
-		Step: n.env.Pacer.Step, Date: n.env.Wall.Witnessed,
+		DB: n.db, FS: n.tablesFS(), Dir: filepath.Join(n.env.TempDir, "merges"),
+		Step: func(ctx context.Context) error { return sched.Step(n.env.Sched.For(ctx, sched.Merge)) }, Date: n.env.Wall.Witnessed,
 		Index: n.index, Indexing: func() bool { return n.cluster.ActiveVersion() >= version.Seventh },
 		OnIndexFailure: func(err error) { n.cfg.Logger.Warn("could not write the node's index, and will try again", "err", err) },
 		Hold:           func(s store.Shard) (layers.Guard, error) { return n.cluster.Replicas().Hold(uint16(s)) },

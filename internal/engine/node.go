@@ -172,7 +172,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	n.cache = pebbledb.NewCache(cfg.CacheBytes)
 	n.db, err = pebbledb.Open(pebbledb.Options{
 		Dir: filepath.Join(cfg.Dir, "data"), FS: disk, Reserve: replica.Reserve,
-		Cache: n.cache, Eraser: &n.eraser, Brake: &n.brake, Logger: cfg.Logger,
+		Cache: n.cache, Eraser: &n.eraser, Brake: &n.brake, Sched: env.Sched, Logger: cfg.Logger,
 		OnCorruption: n.damage.AddFile, OnBadCompaction: n.damage.AddCompaction,
 	})
 	if err != nil {
@@ -261,7 +261,7 @@ func (cfg *Config) member(db *pebble.DB) cluster.Config {
 func (n *Node) wire() {
 	cfg, env := n.cfg, n.env
 	member := cfg.member(n.db)
-	member.OnLead, member.OnTrust, member.Overloaded = n.lead, n.noteTrust, env.Pacer.Overloaded
+	member.OnLead, member.OnTrust, member.Sched = n.lead, n.noteTrust, env.Sched
 	member.OnLoneCopy, member.LastLed = n.noteLoneCopy, n.lastLed
 	n.moments = layers.NewMoments(n.db, n.index, memory.Share(256<<20, 32))
 	member.Watcher = n.moments

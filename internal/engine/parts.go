@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/shard"
 )
@@ -55,11 +56,13 @@ func (n *Node) wireReads() {
 	n.views = query.NewViews(n.cluster, n.scrub)
 	n.Service = query.New(query.Config{
 		Views: n.views, Moments: n.moments, Apps: apps, Labelers: n.cfg.Labelers, Positions: logPositions{n, sync.OnceValue(time.Now)}, Identities: n.identitiesOf,
-		Admit: n.env.Pacer.Query, Overloaded: n.env.Pacer.Overloaded, Date: n.env.Wall.Agreed, Listing: n.hosts.Listing,
+		Sched: n.env.Sched, Date: n.env.Wall.Agreed, Listing: n.hosts.Listing,
 	})
 }
 
 // yield waits while live work or this node's disk is under strain.
-func (n *Node) yield() error {
-	return n.env.Pacer.Yield(n.ctx, func() string { return n.cluster.Replicas().Health().Strain })
+func (n *Node) yield() error { return n.yieldAs(n.ctx, sched.Upkeep) }
+
+func (n *Node) yieldAs(ctx context.Context, c sched.Class) error {
+	return sched.Yield(n.env.Sched.For(ctx, c), func() string { return n.cluster.Replicas().Health().Strain })
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/hoststream"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/memory"
-	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
@@ -100,7 +100,7 @@ type Stats struct {
 	// Paused says why backfill is waiting, if it is.
 	Paused string `json:"backfill_paused,omitempty"`
 	// Pace says how much of the node bulk work may have.
-	Pace pace.State `json:"pace"`
+	Pace sched.State `json:"pace"`
 
 	// UnheardRelays may have taken down accounts that are being served.
 	UnheardRelays []string `json:"unheard_relays,omitempty"`
@@ -127,7 +127,7 @@ func (n *Node) Stats() Stats {
 		Commits: c.Commits.Load(), Rejected: c.Rejected.Load(), Buffered: c.Buffered.Load(),
 		Loads: c.Loads.Load(), Repairs: c.Repairs.Load(), Failures: c.Failures.Load(), Records: c.Records.Load(),
 		FetchedBytes: c.FetchedBytes.Load(), Lookups: c.Lookups.Load(), Parks: c.Parks.Load(),
-		LagSeconds: time.Duration(c.LagNanos.Load()).Seconds(), Paused: n.env.Pacer.Paused(),
+		LagSeconds: time.Duration(c.LagNanos.Load()).Seconds(), Paused: n.env.Sched.Paused(),
 		Disk: n.cluster.Replicas().Health(), DataBytes: pebbledb.DiskBytes(n.db), Scrub: n.scrub.Stats(), Layers: n.merger.Status(),
 	}
 	s.Scrub.Folds, s.ErasingStuck = c.Folds.Load(), n.erasures.Stuck()
@@ -135,7 +135,7 @@ func (n *Node) Stats() Stats {
 	s.ClockSeconds = n.env.Wall.Skew().Round(time.Second).Seconds()
 	s.CrossZoneBytes = n.cluster.CrossZoneBytes()
 	s.Backups = n.backups.Status()
-	s.Pace = n.env.Pacer.State()
+	s.Pace = n.env.Sched.State()
 	s.RelayLateSeconds, s.Late = n.relayDelays(), c.Late.Load()
 	if s.Dropped, s.DroppedTotal = n.DroppedHosts(); n.isWired() {
 		s.HostStreams = n.hostStreams.Open()

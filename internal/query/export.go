@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -132,30 +133,18 @@ func (q *Service) writeExport(ctx context.Context, s int, did string, commit *st
 			} else if *commit = cmp.Or(*commit, s.Commit); *commit != s.Commit {
 				return errMovedOn
 			}
-			out := &pacedWriter{ctx: ctx, admit: q.cfg.Admit, w: w, release: func() {}}
-			defer func() { out.release() }()
-			return v.Export(out, did, s)
+			return v.Export(steppingWriter{q.cfg.Sched.For(ctx, sched.Read), w}, did, s)
 		})
 	})
 }
 
-// pacedWriter makes the work between two writes yield to the stream, as a query does.
-type pacedWriter struct {
-	ctx     context.Context
-	admit   func(context.Context) (release func(), err error)
-	w       io.Writer
-	release func()
+// steppingWriter makes the work between two writes yield to the stream.
+type steppingWriter struct {
+	ctx context.Context
+	w   io.Writer
 }
 
-func (p *pacedWriter) Write(b []byte) (int, error) {
-	p.release()
-	n, err := p.w.Write(b)
-	if err != nil {
-		return n, err
-	}
-	release, err := p.admit(p.ctx)
-	if err == nil {
-		p.release = release
-	}
-	return n, err
+func (s steppingWriter) Write(b []byte) (int, error) {
+	n, err := s.w.Write(b)
+	return n, cmp.Or(err, sched.Step(s.ctx))
 }

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
 )
@@ -36,6 +36,9 @@ const (
 
 // pass runs read once the shards are up to date, and returns an error or nil for each.
 func (q *Service) pass(ctx context.Context, shards []int, e effort, read func(*pass)) []error {
+	if e == costly {
+		ctx = q.cfg.Sched.For(ctx, sched.Read)
+	}
 	p := &pass{q: q, ctx: ctx, shards: shards, order: visitingOrder(q.passes.Add(1), len(shards)), errs: q.views.barrierAll(ctx, shards)}
 	defer p.endTurn()
 	if slices.Contains(p.errs, nil) && (e == slight || p.awaitTurn(false, p.order)) {
@@ -59,8 +62,6 @@ func (p *pass) awaitTurn(begun bool, left []int) bool {
 		for _, i := range left {
 			p.errs[i] = cmp.Or(p.errs[i], err)
 		}
-	} else if p.q.turns.size == 1 {
-		runtime.Gosched() // No other core may be there to move newer reads from the scheduler's queue to ours.
 	}
 	return err == nil
 }
@@ -69,6 +70,7 @@ func (p *pass) endTurn() {
 	if !p.turn.IsZero() {
 		p.q.turns.give(p.turn)
 		p.turn = time.Time{}
+		sched.Done(p.ctx)
 	}
 }
 
@@ -87,7 +89,7 @@ func (p *pass) eachOf(places []int, fn func(n, i int, v store.View) error) {
 			return
 		}
 		if i := places[n]; p.errs[i] == nil {
-			if p.errs[i] = p.ctx.Err(); p.errs[i] == nil {
+			if p.errs[i] = sched.Step(p.ctx); p.errs[i] == nil {
 				p.errs[i] = p.q.scrub.At(p.moment, p.shards[i], func(v store.View) error { return fn(n, i, v) })
 			}
 		}

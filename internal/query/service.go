@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/orders"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/scrub"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/identitycache"
@@ -31,10 +32,8 @@ type Config struct {
 	Apps []AppRef
 	// Labelers are those whose labels reads give.
 	Labelers []string
-	// Admit makes an export yield to the stream.
-	Admit func(context.Context) (release func(), err error)
-	// Overloaded reports whether commits are so late that reads must yield to them.
-	Overloaded func() bool
+	// Sched makes costly reads yield to the stream.
+	Sched *sched.Scheduler
 	// Positions are those of the apps' logs.
 	Positions Positions
 	// Identities returns a shard's identities in memory.
@@ -79,7 +78,7 @@ type calls struct {
 
 // New must be called before the cluster starts.
 func New(cfg Config) *Service {
-	q := &Service{cfg: cfg, cluster: cfg.Views.cluster, scrub: cfg.Views.scrub, views: cfg.Views, turns: newTurns(cfg.Overloaded)}
+	q := &Service{cfg: cfg, cluster: cfg.Views.cluster, scrub: cfg.Views.scrub, views: cfg.Views, turns: newTurns()}
 	q.cluster.Calls().KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrIncomplete, ErrNotKept, ErrNotFetched, ErrLoading, ErrLogGone, memory.ErrBusy, memory.ErrTooLarge, store.ErrCorrupt)
 	reach := OnReplica(q.views, "reach", func(store.View, none) (none, error) { return none{}, nil })
 	q.gate = &gate{led: q.cluster.Led, places: int64(files.Clients / 4), reach: func(ctx context.Context, s int) error {

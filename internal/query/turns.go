@@ -21,10 +21,8 @@ const (
 // turns lets a few reads at a time use the cores. The others sleep in order of arrival, and not in the scheduler's
 // queues, where commits would wait behind them and all would end together, too late for their clients.
 type turns struct {
-	// There are size turns, or only narrow while commits are late.
-	size, narrow int
-	commitsLate  func() bool
-	coresInUse   func() int
+	size       int
+	coresInUse func() int
 
 	mu      sync.Mutex
 	held    int
@@ -43,9 +41,9 @@ type waiter struct {
 	dealt   chan error
 }
 
-func newTurns(commitsLate func() bool) *turns {
+func newTurns() *turns {
 	cores := runtime.GOMAXPROCS(0)
-	return &turns{size: max(1, cores*3/4), narrow: max(1, cores/8), commitsLate: commitsLate, coresInUse: coresInUse}
+	return &turns{size: max(1, cores*3/4), coresInUse: coresInUse}
 }
 
 // coresInUse counts the goroutines, beside the caller, that have a core or want one.
@@ -56,9 +54,6 @@ func coresInUse() int {
 }
 
 func (t *turns) limitLocked() int {
-	if t.held >= t.narrow && t.commitsLate() {
-		return t.narrow
-	}
 	return min(t.size+t.extra+t.overdue, mostWidening*t.size)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/fitness"
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+	"github.com/larkfeed/atmirror/internal/sched"
 )
 
 // MetaGroup is the group that holds membership and placement. Shards are the groups from 0 up.
@@ -86,8 +87,8 @@ type Config struct {
 	Sealing func() bool
 	// SameZone, if set, reports whether a node is in this one's zone. Snapshots come from there if they can.
 	SameZone func(node uint64) bool
-	// Overloaded, if set, reports whether live work is late on this node. Snapshots and backups then yield.
-	Overloaded func() bool
+	// Sched, if set, makes snapshots and backups yield to live work.
+	Sched *sched.Scheduler
 	// Strain, if set, gives a reason of the caller's own why backfill must yield to this node, or "".
 	Strain func() string
 	// Borrowed, if set, says how much of the disk the data store is about to give back, as a compaction does when it ends.

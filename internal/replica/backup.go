@@ -21,8 +21,8 @@ func (h *Host) Dump(ctx context.Context, group uint16, w io.Writer, choose func(
 		if err != nil {
 			return err
 		}
-		pace := sendRate{host: h, limiter: h.snapshots.sending, passed: briefBytes, heedsStrain: true} // A backup relieves nobody.
-		return writeDump(w, dumpHeader{Group: group, State: state}, rows.paced(ctx, func(n int) error { return pace.wait(ctx, n) }))
+		pace := sendRate{host: h, limiter: h.snapshots.sending, heedsStrain: true}.waiter(ctx)
+		return writeDump(w, dumpHeader{Group: group, State: state}, rows.paced(ctx, pace))
 	})
 }
 

@@ -165,7 +165,7 @@ func (g *group) pull(want wanted) error {
 	progress.Session = dump.Session
 	g.need.Store(&need{dump.State.Index, dump.State.Members.allVoters()})
 	in := installer{host: h, group: g.id, progress: progress}
-	pace := sendRate{host: h, limiter: h.snapshots.receiving, heedsStrain: true}
+	pace := sendRate{host: h, limiter: h.snapshots.receiving, heedsStrain: true}.waiter(ctx)
 	err = dump.Each(func(repr []byte) error {
 		if g.diskFull() {
 			return errors.New("the disk is full")
@@ -175,7 +175,7 @@ func (g *group) pull(want wanted) error {
 		}
 		h.snapshots.bytesIn.Add(int64(len(repr)))
 		defer fed()
-		return cmp.Or(pace.wait(ctx, len(repr)), h.awaitTurn(ctx, turn, members, fed))
+		return cmp.Or(pace(len(repr)), h.awaitTurn(ctx, turn, members, fed))
 	})
 	if err := errors.Join(err, in.finish()); err != nil {
 		return err

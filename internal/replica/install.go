@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 const (
@@ -82,7 +84,7 @@ func (in *installer) commit(b *pebble.Batch, progress fetchProgress) {
 func (in *installer) addToTable(repr []byte) error {
 	h := in.host
 	if in.table == nil {
-		f, err := h.cfg.FS.Create(h.tablePath(in.group, in.tables), vfs.WriteCategoryUnspecified)
+		f, err := pebbledb.TakingTurns(h.cfg.FS, h.cfg.Sched).Create(h.tablePath(in.group, in.tables), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}

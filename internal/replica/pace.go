@@ -4,14 +4,12 @@ import (
 	"context"
 
 	"golang.org/x/time/rate"
+
+	"github.com/larkfeed/atmirror/internal/sched"
 )
 
-const (
-	// yieldingBytes is the most that copies take in a second while they yield to live work.
-	yieldingBytes = 50 << 20
-	// briefBytes of a snapshot do not yield to overload. Once a small shard is copied its lead can move, which is the cure.
-	briefBytes = 128 << 20
-)
+// strainedBytes is the most that copies take in a second while this node's store is under strain.
+const strainedBytes = 50 << 20
 
 // sendRate paces one group's stream.
 type sendRate struct {
@@ -19,21 +17,24 @@ type sendRate struct {
 	limiter *rate.Limiter
 	// heedsStrain is not set for a snapshot's sender. Its reads cause no strain, and backfill, which does, yields first.
 	heedsStrain bool
-	passed      int64
 }
 
-// wait returns when n more bytes may pass. They cost at least four times as much while the stream yields:
+// waiter returns a function that waits until n more bytes may pass. They cost at least four times as much under strain:
 // stopping would let backfill, which keeps a node on the edge of strain, starve a rebuild.
-func (p *sendRate) wait(ctx context.Context, n int) error {
+func (p sendRate) waiter(ctx context.Context) func(n int) error {
 	h := p.host
-	p.passed += int64(n)
-	if p.heedsStrain && h.strained() || p.passed > briefBytes && h.cfg.Overloaded != nil && h.cfg.Overloaded() {
-		n *= max(4, h.cfg.SnapshotBytes/yieldingBytes)
-	}
-	for ; n > 0; n -= p.limiter.Burst() {
-		if err := p.limiter.WaitN(ctx, min(n, p.limiter.Burst())); err != nil {
+	ctx = h.cfg.Sched.For(ctx, sched.Rebuild)
+	return func(n int) error {
+		if err := sched.Transfer(ctx, n); err != nil {
 			return err
+		} else if p.heedsStrain && h.strained() {
+			n *= max(4, h.cfg.SnapshotBytes/strainedBytes)
 		}
+		for ; n > 0; n -= p.limiter.Burst() {
+			if err := p.limiter.WaitN(ctx, min(n, p.limiter.Burst())); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
-	return nil
 }

@@ -82,10 +82,10 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 		if s.id != req.Session {
 			req.After = nil
 		}
-		pace := sendRate{host: h, limiter: h.snapshots.sending}
+		pace := sendRate{host: h, limiter: h.snapshots.sending}.waiter(ctx)
 		rows := h.sessionRows(ctx, s, req.After).paced(ctx, func(n int) error {
 			h.snapshots.bytesOut.Add(int64(n))
-			return pace.wait(ctx, n)
+			return pace(n)
 		})
 		err = writeDump(w, dumpHeader{Group: s.group, Session: s.id, State: s.state}, rows)
 		h.snapshots.mu.Lock()

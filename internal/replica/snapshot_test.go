@@ -13,9 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
-
-	"github.com/larkfeed/atmirror/internal/memdisk"
 )
 
 const (
@@ -250,27 +247,4 @@ func TestDumpAndImport(t *testing.T) {
 	machines[0].showsBulk()
 	net.onLeader(0, func(ctx context.Context, n *node) error { return n.AddLearner(ctx, 0, machines[1].up().ID()) })
 	machines[1].showsBulk()
-}
-
-func TestLargeSnapshotsCostMoreOnAnOverloadedNode(t *testing.T) {
-	t.Parallel()
-	net, overloaded := newNetwork(t), false
-	net.configure = func(cfg *Config) {
-		cfg.Overloaded, cfg.SnapshotBytes = func() bool { return overloaded }, 4*yieldingBytes
-	}
-	n, err := net.addOn(memdisk.New(), "/node").open()
-	require.NoError(t, err)
-	defer n.close()
-	p := sendRate{host: n.Host, limiter: rate.NewLimiter(0.001, 5000)}
-	cost := func() float64 {
-		before := p.limiter.Tokens()
-		require.NoError(t, p.wait(t.Context(), 100))
-		return before - p.limiter.Tokens()
-	}
-	overloaded = true
-	require.InDelta(t, 100, cost(), 1, "a small one is better finished")
-	p.passed = briefBytes
-	require.InDelta(t, 400, cost(), 1)
-	overloaded = false
-	require.InDelta(t, 100, cost(), 1)
 }

@@ -1,13 +1,13 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
@@ -30,19 +30,23 @@ func (l *Leader) runBulk(ctx context.Context, b change.Bulk) error {
 }
 
 func (l *Leader) tryBulk(ctx context.Context, b change.Bulk) error {
-	releaseCore := func() {}
-	defer func() { releaseCore() }()
-	takeCore := func() error {
-		release, err := l.env.Pacer.Begin(ctx, cmp.Or(b.Patience, ctx), b.Class, l.log.Strain)
+	ctx = l.env.Sched.For(ctx, change.SchedClass(b.Class))
+	leave := func() {}
+	defer func() { leave() }()
+	takePlace := func() error {
+		if err := sched.AwaitRoom(ctx, l.log.Strain); err != nil {
+			return err
+		}
+		release, err := sched.Place(ctx)
 		if err == nil {
-			releaseCore = release
+			leave = release
 		}
 		return err
 	}
-	// A freeze waits for the log, with the core idle. A repair's commits are waiting anyway, so it freezes first.
+	// A freeze waits for the log, with the place idle. A repair's commits are waiting anyway, so it freezes first.
 	freezeFirst := b.Downloaded && b.Class == actor.Repair
 	if !freezeFirst {
-		if err := takeCore(); err != nil {
+		if err := takePlace(); err != nil {
 			return err
 		}
 	}
@@ -51,22 +55,21 @@ func (l *Leader) tryBulk(ctx context.Context, b change.Bulk) error {
 		return err
 	}
 
-	class := b.Class
 	if b.Urgent {
-		class = actor.Repair
+		sched.Hurry(ctx)
 	}
-	p := l.changes.Prepare(l.env.Pacer.For(ctx, class), &base, class, true)
+	p := l.changes.Prepare(ctx, &base, true)
 	var update change.Update
 	failure := func() (err error) {
 		if freezeFirst {
-			if err = takeCore(); err != nil {
+			if err = takePlace(); err != nil {
 				return err
 			}
 		}
-		if update, err = b.Build(p, &base); err != nil {
+		if err = sched.Do(ctx, func() (err error) { update, err = b.Build(p, &base); return err }); err != nil {
 			return err
 		}
-		releaseCore()
+		leave()
 		return p.Admit()
 	}()
 	if p.SentAhead() {
@@ -158,4 +161,9 @@ func (r *repo) parkOn(err error) {
 	if err != nil && !errors.Is(err, actor.ErrVoid) && !errors.Is(err, errFrozen) {
 		r.l.park(&r.Repo, err)
 	}
+}
+
+// giveWayAs comes before about a millisecond of work that writes to the shard.
+func (l *Leader) giveWayAs(ctx context.Context, c sched.Class) error {
+	return sched.Yield(l.env.Sched.For(ctx, c), l.log.Strain)
 }

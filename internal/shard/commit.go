@@ -79,7 +79,7 @@ func (r *repo) apply(c app.Change, ops []atp.Op, wants func(app uint32) bool, up
 	}
 	defer release()
 	for {
-		p := r.l.changes.Prepare(r.l.ctx, &r.State, actor.Repair, false)
+		p := r.l.changes.Prepare(r.l.ctx, &r.State, false)
 		var err error
 		if c.Kind != app.Status || !r.InLog.HasStatus {
 			err = p.LogChange(c, withOld)

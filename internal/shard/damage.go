@@ -3,7 +3,7 @@ package shard
 import (
 	"context"
 
-	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -36,7 +36,7 @@ func (l *Leader) reprieveDamaged() error {
 				return err
 			} else if !s.Damaged {
 				continue
-			} else if err := l.env.Pacer.Start(l.ctx, actor.Backfill, l.log.Strain); err != nil {
+			} else if err := l.giveWayAs(l.ctx, sched.Upkeep); err != nil {
 				return err
 			}
 			l.jobs.Reprieve(l.ctx, after)

@@ -16,7 +16,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/hosts"
-	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
@@ -36,7 +35,7 @@ func leadAlone(t *testing.T, h Hosts, r Resolver) (*Leader, *lastingLead) {
 	db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Logger: logger})
 	require.NoError(t, err)
 	env := &Env{
-		DB: db, Shards: 1, Logger: logger, Pacer: pace.New(), Hosts: h, Resolver: r,
+		DB: db, Shards: 1, Logger: logger, Hosts: h, Resolver: r,
 		Limits: LogLimits{Age: time.Hour, Bytes: 1 << 30}, Era: func(int) changelog.Era { return changelog.Era{} },
 	}
 	lead := &lastingLead{shortLead: shortLead{ctx: t.Context(), entries: make(chan func(), 1000), db: db}}

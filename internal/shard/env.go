@@ -14,7 +14,7 @@
 //
 // A change too large for one entry (bulk.go) is prepared beside the queue while
 // the repo is frozen, written ahead where no reader looks, and published by the
-// queue in one small write. Such work is admitted by package pace, so
+// queue in one small write. Such work is admitted by package sched, so
 // that it yields to the stream.
 package shard
 
@@ -38,7 +38,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/hoststream"
 	"github.com/larkfeed/atmirror/internal/identity"
-	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
@@ -85,8 +84,8 @@ type Env struct {
 	// OnDamage is told of a repo whose copy seems to be wrong. It must not block.
 	OnDamage func(shard int, did string, err error)
 
-	Pacer   *pace.Pacer
 	Pool    sched.Pool
+	Sched   *sched.Scheduler
 	Stats   Stats
 	Wall    clock.Wall
 	Spacing entry.Spacing

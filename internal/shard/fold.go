@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -72,7 +73,7 @@ func (l *Leader) foldRepos() error {
 // meanwhile and keeps their rows. Freezing the repo calls the fold off, since a
 // large change reads packs and rows at different moments.
 func (l *Leader) fold(did string, minRows int) error {
-	if err := l.env.Pacer.Yield(l.ctx, l.log.Strain); err != nil {
+	if err := l.giveWayAs(l.ctx, sched.Merge); err != nil {
 		return err
 	}
 	var copyID uint64

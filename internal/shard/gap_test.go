@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -23,7 +22,7 @@ func TestAWaitForTheExportIsNotTheNodesOwnDelay(t *testing.T) {
 		require.NoError(t, err)
 		defer db.Close()
 		env := &Env{
-			DB: db, Shards: 1, Logger: logger, Pacer: pace.New(), Hosts: mute{}, WantExport: syncx.NewSignal(),
+			DB: db, Shards: 1, Logger: logger, Hosts: mute{}, WantExport: syncx.NewSignal(),
 			Era: func(int) changelog.Era { return changelog.Era{} },
 		}
 		l, err := New(env, 0, &lastingLead{shortLead: shortLead{ctx: t.Context(), entries: make(chan func(), 1000), db: db}}, func() bool { return false })

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -139,7 +140,7 @@ func (k *keyless) take(turns []store.Queue) (dids []string, rest []store.Queue, 
 // lookUp resolves some DIDs at once.
 func (k *keyless) lookUp(dids []string) error {
 	l := k.l
-	if err := l.env.Pacer.Wait(l.ctx, actor.Backfill, l.log.Strain); err != nil {
+	if err := l.giveWayAs(l.ctx, sched.Load); err != nil {
 		return err
 	}
 	began := time.Now()

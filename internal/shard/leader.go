@@ -110,13 +110,13 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	}
 	l.states = store.NewStateCache(memory.Share(stateCacheBytes, 16) / int64(max(1, env.Shards)))
 	l.ctx, l.cancel = context.WithCancelCause(lead.Context())
-	l.log = entry.NewLog(l.ctx, entry.Config{Lead: lead, Shard: s, Stats: &env.Stats.Stats, Spacing: &env.Spacing, OnLag: env.Pacer.Observe, ActiveVersion: env.ActiveVersion}, header)
+	l.log = entry.NewLog(l.ctx, entry.Config{Lead: lead, Shard: s, Stats: &env.Stats.Stats, Spacing: &env.Spacing, ActiveVersion: env.ActiveVersion}, header)
 	l.apps, err = apps.Load(l.log, l.view, apps.Config{Program: env.Apps, Overtaken: overtaken, NewShard: isNew, Logger: l.logger}, rows, header.LastApp)
 	if err != nil {
 		l.cancel(err)
 		return nil, err
 	}
-	l.changes = &change.Shard{Log: l.log, View: l.view, Apps: l.apps, Pacer: env.Pacer, Date: l.dateChange, Spawn: l.spawn}
+	l.changes = &change.Shard{Log: l.log, View: l.view, Apps: l.apps, Date: l.dateChange, Spawn: l.spawn}
 	l.changes.SetFilters(filters, header.FilterChange.Filter)
 	l.refiltering.ordered, l.settings.changed = syncx.NewSignal(), syncx.NewSignal()
 	l.jobs = &resync.Shard{

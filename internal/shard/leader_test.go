@@ -20,7 +20,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
-	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
@@ -127,7 +126,7 @@ func TestLeadersThatEachLoseTheirLastEntriesApplyEveryCommitOnce(t *testing.T) {
 			defer db.Close()
 			view := store.View{Reader: db}
 			env := &Env{
-				DB: db, Shards: 1, Logger: logger, Pacer: pace.New(), Hosts: mute{}, Resolver: directory{repos: repos},
+				DB: db, Shards: 1, Logger: logger, Hosts: mute{}, Resolver: directory{repos: repos},
 				Apps: []app.Config{{Name: "tally", App: tally{}}}, Limits: LogLimits{Age: time.Hour, Bytes: 1 << 30},
 				Era:     func(int) changelog.Era { return changelog.Era{} },
 				Sources: []Source{{Origin: "relay", Subscribe: func(_ int, after atp.Seq, _ firehose.Mark) Tail { return &replayed{frames, after} }}},

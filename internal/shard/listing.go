@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -167,7 +168,7 @@ func (l *Leader) giveWay(ctx context.Context, n int) {
 	if n > 0 {
 		ctx, cancel := context.WithTimeout(ctx, min(time.Duration(n*l.env.Shards)*time.Second/heldRate, maxHeld))
 		defer cancel()
-		_ = l.env.Pacer.Wait(ctx, actor.Backfill, l.log.Strain) // It fails only when the time is up.
+		_ = l.giveWayAs(ctx, sched.Load) // It fails only when the time is up.
 	}
 }
 

@@ -17,7 +17,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/firehose"
-	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
@@ -42,7 +41,7 @@ func inALoneShard(t *testing.T, test func(*testing.T, *lone)) {
 		defer db.Close()
 		s := &lone{View: store.View{Reader: db}, t: t, repos: map[string]*verifytest.Repo{}}
 		s.env = &Env{
-			DB: db, Shards: 1, Logger: logger, Pacer: pace.New(), Hosts: mute{}, Resolver: directory{repos: s.repos},
+			DB: db, Shards: 1, Logger: logger, Hosts: mute{}, Resolver: directory{repos: s.repos},
 			ActiveVersion: func() int { return version.Newest }, Era: func(int) changelog.Era { return changelog.Era{} },
 			Apps: []app.Config{{Name: "tally", App: tally{}}}, Limits: LogLimits{Age: time.Hour, Bytes: 1 << 30},
 			Sources: []Source{{Origin: "relay", Subscribe: func(_ int, after atp.Seq, _ firehose.Mark) Tail { return &replayed{s.frames, after} }}},

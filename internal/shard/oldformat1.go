@@ -7,7 +7,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/pace"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -18,7 +18,7 @@ func (l *Leader) countUnkept() error {
 		return nil
 	}
 	for after, more := "", true; more; {
-		if err := l.env.Pacer.Yield(l.ctx, l.log.Strain); err != nil {
+		if err := l.giveWayAs(l.ctx, sched.Upkeep); err != nil {
 			return err
 		}
 		did, was, unkept, err := l.nextUncounted(after)
@@ -55,7 +55,7 @@ func (l *Leader) nextUncounted(after string) (did string, state actor.State, unk
 	seen := 0
 	for e, err := range v.Records(state.Copy, "", "", false) {
 		if seen++; err == nil {
-			err = pace.Breathe(l.ctx, seen)
+			err = sched.StepAt(l.ctx, seen)
 		}
 		if err != nil {
 			return did, state, 0, err

@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"context"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -59,10 +59,6 @@ func (l *Leader) visitSlowly(after string, perSecond int, pick func(*actor.Repo)
 }
 
 // giveWayToStream comes before a millisecond of scanning, and reports whether the lead lasts.
-// While the stream is late it waits for a second, so a scan all but stops, and still ends.
 func (l *Leader) giveWayToStream() bool {
-	ctx, cancel := context.WithTimeout(l.ctx, time.Second)
-	defer cancel()
-	_ = l.env.Pacer.Yield(ctx, func() string { return "" }) // It fails only when the time is up.
-	return l.env.Pacer.Step(l.ctx) == nil
+	return sched.Step(l.env.Sched.For(l.ctx, sched.Upkeep)) == nil
 }

@@ -80,9 +80,6 @@ func (s *stream) pump(placed func()) error {
 				batch = firehose.Batch{Through: skipTo}
 			}
 		}
-		if len(batch.Frames) > 0 && sub.Behind() {
-			l.env.Pacer.Behind(time.Now())
-		}
 		if err := s.deal(batch, room, streamRoom); err != nil {
 			return err
 		}
@@ -213,13 +210,10 @@ func (s *stream) slow() bool {
 	return !oldest.IsZero() && time.Since(oldest) > time.Second
 }
 
-// noteAge tells the pacer how old a commit was as it arrived.
+// noteAge tells the scheduler how old a commit was as it arrived.
 func (r *repo) noteAge(source string, rev atp.Rev, arrived time.Time) {
-	note := r.l.env.Pacer.Repeated
-	if len(r.l.streams) == 1 || r.Served() && !r.Behind && r.Inbox == 0 && rev > r.Rev {
-		note = r.l.env.Pacer.Arrived
-	}
-	note(source, clock.Steady(arrived).Sub(rev.Time()), time.Now())
+	fresh := len(r.l.streams) == 1 || r.Served() && !r.Behind && r.Inbox == 0 && rev > r.Rev
+	r.l.env.Sched.Arrived(source, clock.Steady(arrived).Sub(rev.Time()), fresh)
 }
 
 // timeCommit follows a live commit's step on its repo's queue.

@@ -16,7 +16,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
-	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
@@ -49,7 +48,7 @@ func withNamedHost(t *testing.T, dids int, test func(t *testing.T, l *Leader, re
 			ctx, cancel := context.WithCancel(t.Context())
 			lead, seen := &shortLead{ctx: ctx, entries: make(chan func(), 1000), db: db}, new(sync.Map)
 			env := &Env{
-				DB: db, Shards: 1, Logger: logger, Pacer: pace.New(), Hosts: announced{hosts: seen},
+				DB: db, Shards: 1, Logger: logger, Hosts: announced{hosts: seen},
 				Limits: LogLimits{Age: time.Hour, Bytes: 1 << 30}, Era: func(int) changelog.Era { return changelog.Era{} },
 			}
 			for _, option := range options {

@@ -12,7 +12,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
-	"github.com/larkfeed/atmirror/internal/pace"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -44,7 +43,7 @@ func requireReturnRecorded(t *testing.T, format int, hadPass bool) {
 		defer end()
 		lead := &shortLead{ctx: ctx, entries: make(chan func(), 1000), db: db}
 		l, err := New(&Env{
-			DB: db, Shards: 1, Logger: slog.New(slog.DiscardHandler), Pacer: pace.New(), Hosts: unswept{}, Resolver: directory{},
+			DB: db, Shards: 1, Logger: slog.New(slog.DiscardHandler), Hosts: unswept{}, Resolver: directory{},
 			Limits: LogLimits{Age: time.Hour, Bytes: 1 << 30}, Era: func(int) changelog.Era { return changelog.Era{} },
 		}, 0, lead, func() bool { return false })
 		require.NoError(t, err)

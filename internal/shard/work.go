@@ -7,6 +7,8 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/sched"
+	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -55,11 +57,8 @@ func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) 
 		return
 	}
 	// Once the host has been asked, the repo's commits wait. So backfill yields before that.
-	class := turn.Class()
-	if class == actor.Question {
-		class = actor.Repair // It brings no work for the node.
-	}
-	if turn.Yield(func() error { return p.l.yield(ctx, did, class) }) != nil {
+	ctx = p.l.env.Sched.For(ctx, change.SchedClass(turn.Class()))
+	if turn.Yield(func() error { return p.l.yield(ctx, did) }) != nil {
 		return
 	}
 	j := p.l.jobs.NewJob(ctx, host, did, turn)
@@ -68,12 +67,12 @@ func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) 
 	p.l.work(did, job{j, make(chan struct{})}, turn)
 }
 
-// yield waits until work of a class may run. It gives up if the repo comes to need a repair,
+// yield waits until older work leaves room for more. It gives up if the repo comes to need a repair,
 // which cannot begin while this turn lasts.
-func (l *Leader) yield(ctx context.Context, did string, class actor.Class) error {
+func (l *Leader) yield(ctx context.Context, did string) error {
 	for {
 		waiting, cancel := context.WithTimeout(ctx, time.Second)
-		err := l.env.Pacer.Start(waiting, class, l.log.Strain)
+		err := sched.Begin(waiting, l.log.Strain)
 		if cancel(); err == nil || ctx.Err() != nil {
 			return err
 		}

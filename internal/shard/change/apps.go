@@ -8,7 +8,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/pace"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -97,7 +97,7 @@ func (p *Prepared) iterate(ops Ops, failure *error) iter.Seq[atp.Op] {
 			if n++; *failure != nil || (p.now.has(op.Path) || p.was.has(op.Path)) && atp.ValidPath(op.Path) && !yield(op) {
 				return errEnough
 			}
-			return pace.Breathe(p.ctx, n)
+			return sched.StepAt(p.ctx, n)
 		})
 		if err != nil && !errors.Is(err, errEnough) {
 			*failure = err

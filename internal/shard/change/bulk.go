@@ -1,9 +1,8 @@
 package change
 
 import (
-	"context"
-
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/sched"
 )
 
 // Bulk is a change that is prepared beside the repo's queue, while the repo is frozen.
@@ -17,8 +16,6 @@ type Bulk struct {
 	Downloaded bool
 	// Settled has the store show all about the repo before the change is published.
 	Settled bool
-	// Patience, if set, ends when the change has been waiting for its turn too long.
-	Patience context.Context
 	// Check runs on the queue, before the repo is frozen and again before the
 	// change is published. An error calls the change off.
 	Check func(r *actor.Repo, publishing bool) error
@@ -28,3 +25,11 @@ type Bulk struct {
 
 // Update is what a change does to its repo's state, as it is published.
 type Update func(*actor.Repo, actor.World)
+
+// SchedClass is the class of the work that a request to a host brings.
+func SchedClass(c actor.Class) sched.Class {
+	if c == actor.Repair || c == actor.Question { // A question brings next to none.
+		return sched.Repair
+	}
+	return sched.Load
+}

@@ -10,7 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
-	"github.com/larkfeed/atmirror/internal/pace"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -25,10 +25,9 @@ const AheadBytes = 4 << 20
 
 // Shard is where changes are made.
 type Shard struct {
-	Log   *entry.Log
-	View  store.View // the store as it is now, not a snapshot
-	Apps  *apps.Registry
-	Pacer *pace.Pacer
+	Log  *entry.Log
+	View store.View // the store as it is now, not a snapshot
+	Apps *apps.Registry
 	// Date dates a change that leads to a revision.
 	Date func(atp.Rev) time.Time
 	// Spawn runs a function in the background. Its error ends the leader.
@@ -49,7 +48,6 @@ type Prepared struct {
 
 	shard *Shard
 	ctx   context.Context
-	class actor.Class
 	paced bool // false on a repo's queue, which must not wait for backfill
 	apps  *apps.Set
 
@@ -74,8 +72,8 @@ type Prepared struct {
 }
 
 // Prepare begins a change on top of base. It must be published or abandoned.
-func (s *Shard) Prepare(ctx context.Context, base *actor.State, class actor.Class, paced bool) *Prepared {
-	p := &Prepared{shard: s, ctx: ctx, class: class, paced: paced, apps: s.Apps.Use(), Writes: s.View.Shard.NewWrites().Reserve(usualBytes)}
+func (s *Shard) Prepare(ctx context.Context, base *actor.State, paced bool) *Prepared {
+	p := &Prepared{shard: s, ctx: ctx, paced: paced, apps: s.Apps.Use(), Writes: s.View.Shard.NewWrites().Reserve(usualBytes)}
 	p.filters = s.filters.Load() // After the apps, whose generation rises after each change of it.
 	if base.Loaded() {
 		p.keep(base.Filters)
@@ -114,7 +112,7 @@ func (p *Prepared) Admit() error {
 }
 
 func (p *Prepared) admit() (release func(), err error) {
-	return p.shard.Pacer.Admit(p.ctx, p.class, p.shard.Log.Strain, p.Writes.Rows(), p.Writes.Len())
+	return sched.Propose(p.ctx, p.shard.Log.Strain, p.Writes.Rows(), p.Writes.Len())
 }
 
 // NewID names a copy, a stage or a run.

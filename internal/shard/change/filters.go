@@ -5,7 +5,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/collections"
-	"github.com/larkfeed/atmirror/internal/pace"
+	"github.com/larkfeed/atmirror/internal/sched"
 )
 
 // filters are all that the shard has had, and which of them the mirror wants now.
@@ -75,7 +75,7 @@ func (p *Prepared) Refilter(did string, base *actor.State) (Update, error) {
 	seen := 0
 	for e, err := range p.shard.View.Records(base.Copy, "", "", false) {
 		if seen++; err == nil {
-			err = pace.Breathe(p.ctx, seen)
+			err = sched.StepAt(p.ctx, seen)
 		}
 		if err != nil {
 			return nil, err

@@ -8,7 +8,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/pace"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -97,7 +97,7 @@ func diff(ctx context.Context, from iter.Seq2[atp.Entry, error], to func(func(at
 	seen := 0
 	walked := to(func(e atp.Entry) error {
 		seen++
-		if err := pace.Breathe(ctx, seen); err != nil {
+		if err := sched.StepAt(ctx, seen); err != nil {
 			return err
 		}
 		if err := deleteWhile(func() bool { return old.Path < e.Path }); err != nil {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/pace"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
@@ -90,7 +90,7 @@ func (p *Prepared) Pack(copyID uint64, walk func(func(atp.Entry) error) error) (
 			return err
 		}
 		packer.Add(p.Writes, e)
-		if err := pace.Breathe(p.ctx, int(packed.Records)); err != nil {
+		if err := sched.StepAt(p.ctx, int(packed.Records)); err != nil {
 			return err
 		}
 		return p.spill()

@@ -5,7 +5,6 @@ package entry
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -42,8 +41,7 @@ type Lead interface {
 // Ticket stands for one log entry.
 type Ticket struct {
 	applied        chan struct{}
-	arrivals       []time.Time   // of the commits in it
-	held           time.Duration // how long its last commit waited for it to close
+	arrivals       []time.Time // of the commits in it
 	closed         time.Time
 	after, finally []func()
 }
@@ -64,13 +62,12 @@ type Entry struct {
 	Header *store.Header
 	Stack  *layers.Stack
 
-	ticket     *Ticket
-	states     []*stateChange
-	closing    []func(*store.Writes)
-	lateBytes  int         // that those will write
-	due        int64       // when it closes, in Unix nanoseconds
-	submitted  []time.Time // of its live commits
-	lastCommit time.Time   // when the latest live commit was submitted
+	ticket    *Ticket
+	states    []*stateChange
+	closing   []func(*store.Writes)
+	lateBytes int         // that those will write
+	due       int64       // when it closes, in Unix nanoseconds
+	submitted []time.Time // of its live commits
 }
 
 // After has fn run if the entry is applied. It must not block.
@@ -100,8 +97,6 @@ type Config struct {
 
 	Stats   *Stats
 	Spacing *Spacing
-	// OnLag is told the lag of the newest commit in each entry, less any wait that was chosen.
-	OnLag func(lag time.Duration, now time.Time)
 	// ActiveVersion, if set, is the cluster's, which the header follows.
 	ActiveVersion func() int
 }
@@ -297,7 +292,7 @@ func (l *Log) closeLocked() {
 	}
 	e.PutHeader(&l.header)
 	t := e.ticket
-	t.held, t.closed = time.Since(e.lastCommit), time.Now()
+	t.closed = time.Now()
 	for _, at := range e.submitted {
 		l.Stats.Stages.Observe(stages.Entry, t.closed.Sub(at), 1)
 	}
@@ -318,15 +313,9 @@ func (l *Log) applied(t *Ticket) {
 	l.inFlight = l.inFlight[1:]
 	l.mu.Unlock()
 	close(t.applied)
-	// Pausing backfill helps only if even an entry's newest commit was slow.
-	// The others may have queued behind their own repo.
-	now, least := time.Now(), time.Duration(math.MaxInt64)
+	now := time.Now()
 	for _, at := range t.arrivals {
-		least = min(least, now.Sub(at))
 		l.Stats.Observe(now.Sub(at), 1)
-	}
-	if len(t.arrivals) > 0 {
-		l.OnLag(least-t.held, now)
 	}
 	if len(t.arrivals) > 0 {
 		l.Stats.Stages.Observe(stages.Raft, l.Lead.Committed().Sub(t.closed), len(t.arrivals))

@@ -54,7 +54,7 @@ func (l *Log) scheduleLocked(liveCommit bool) {
 		l.closeWithinLocked(l.Spacing.least(), now)
 		return
 	}
-	if e.lastCommit, e.submitted = now, append(e.submitted, now); e.due == 0 {
+	if e.submitted = append(e.submitted, now); e.due == 0 {
 		l.closeWithinLocked(l.Spacing.every(l.Stats.Commits.Load(), now), now)
 	}
 }

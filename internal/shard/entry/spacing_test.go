@@ -3,7 +3,6 @@ package entry
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,7 +30,7 @@ func (l instantLead) Propose(repr []byte, applied func()) {
 
 func newTestLog(ctx context.Context) (*Log, chan []byte) {
 	lead := instantLead{entries: make(chan []byte, 100)}
-	c := Config{Lead: lead, Stats: new(Stats), Spacing: new(Spacing), OnLag: func(time.Duration, time.Time) {}}
+	c := Config{Lead: lead, Stats: new(Stats), Spacing: new(Spacing)}
 	return NewLog(ctx, c, store.Header{}), lead.entries
 }
 
@@ -53,8 +52,6 @@ func TestOnlyABusyNodesLiveCommitsWaitLongerForTheirEntry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				l, _ := newTestLog(t.Context())
-				var worst atomic.Int64
-				l.OnLag = func(lag time.Duration, _ time.Time) { worst.Store(max(worst.Load(), int64(lag))) }
 				took := func(then func(*Log, *Ticket)) time.Duration {
 					began := time.Now()
 					ticket, err := l.Submit(liveCommit)
@@ -70,8 +67,6 @@ func TestOnlyABusyNodesLiveCommitsWaitLongerForTheirEntry(t *testing.T) {
 				l.Stats.Commits.Add(int64(c.perCore * runtime.GOMAXPROCS(0)))
 				nextSecond()
 				require.Equal(t, c.want, took(c.then))
-				synctest.Wait()
-				require.Zero(t, worst.Load(), "a wait that was chosen must not slow backfill")
 				nextSecond()
 				require.Equal(t, Every, took(nil), "the burst is over")
 			})

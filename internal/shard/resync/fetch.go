@@ -13,7 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/hosts"
-	"github.com/larkfeed/atmirror/internal/pace"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -23,6 +23,9 @@ import (
 // sinceRecords is the size from which a repair first asks only for what is new.
 // Below it the whole export is no larger than a few packets' worth of waiting.
 const sinceRecords = 500
+
+// A downloaded repo whose commits are waiting is a repair after hurryAfter. One over hurryBytes would be late anyway.
+const hurryAfter, hurryBytes = time.Second, 64 << 20
 
 // confirmedFor is how long a leader fetches without proof that it still leads. No successor starts sooner.
 const confirmedFor = 1500 * time.Millisecond
@@ -144,11 +147,11 @@ func (j *Job) awaitStream(rev atp.Rev) {
 // addOwn adds the blocks of the copy that we hold, its tree rebuilt. Should
 // that fail, the result is ErrIncomplete, and the host has to send them.
 func (j *Job) addOwn(x *verify.Export) error {
-	release, err := j.shard.Pacer.Core(j.ctx, j.class)
+	leave, err := sched.Place(j.ctx)
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer leave()
 	snapshot := j.shard.DB.NewSnapshot()
 	defer snapshot.Close()
 	v := store.View{Shard: j.shard.View.Shard, Reader: snapshot}
@@ -162,7 +165,7 @@ func (j *Job) addOwn(x *verify.Export) error {
 	defer writing.Wait()
 	defer r.Close()
 	defer context.AfterFunc(j.ctx, func() { r.Close() })()
-	if _, err := x.Add(r); err != nil {
+	if _, err := x.Add(sched.Download(j.ctx, r)); err != nil {
 		return fmt.Errorf("%w: our own copy could not stand in: %v", verify.ErrIncomplete, err) //nolint:errorlint // It is not the host's failure.
 	}
 	return nil
@@ -203,7 +206,8 @@ func (j *Job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 	}
 	before, began := x.BytesRead(), time.Now()
 	j.received = true
-	root, err := x.Add(j.shard.Pacer.Download(j.ctx, j.class, body))
+	var root atp.CID
+	err = sched.Do(j.ctx, func() (err error) { root, err = x.Add(sched.Download(j.ctx, body)); return err })
 	j.sending += time.Since(began)
 	j.sent += x.BytesRead() - before
 	j.shard.Stats.FetchedBytes.Add(x.BytesRead() - before)
@@ -224,10 +228,12 @@ func (j *Job) land(x *verify.Export, c verify.Commit) error {
 		return err
 	}
 	b := j.snapshot(x, c)
-	if j.class != actor.Repair && (x.Size() <= pace.HurryBytes || b.Urgent) {
-		var done func()
-		b.Patience, done = j.shard.Pacer.Patience(j.ctx, j.awaited)
-		defer done()
+	if j.class != actor.Repair && (x.Size() <= hurryBytes || b.Urgent) {
+		defer time.AfterFunc(hurryAfter, func() {
+			if j.awaited.Wait(j.ctx) {
+				sched.Hurry(j.ctx)
+			}
+		}).Stop()
 	}
 	err := j.shard.RunBulk(j.ctx, b)
 	if errors.Is(err, verify.ErrSignature) || errors.Is(err, actor.ErrNoKey) {

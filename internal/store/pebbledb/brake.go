@@ -1,12 +1,15 @@
 package pebbledb
 
 import (
+	"context"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/sched"
 )
 
 const (
@@ -31,10 +34,12 @@ func (b *Brake) Close(db *pebble.DB) error {
 }
 
 // brakingFS fails the writes of compactions while its brake is on, or if they lack room.
+// It also has them take steps. Flushes take none, since live writes wait for them.
 type brakingFS struct {
 	bufferedFS
 	brake *Brake
 	room  *room
+	sched *sched.Scheduler
 }
 
 func (fs brakingFS) Unwrap() vfs.FS { return fs.bufferedFS }
@@ -53,7 +58,7 @@ func (fs brakingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil {
 		return nil, err
 	}
-	return &brakingFile{bufferedFile: f.(*bufferedFile), fs: fs, name: name, blob: strings.HasSuffix(name, blobSuffix)}, nil
+	return &brakingFile{bufferedFile: f.(*bufferedFile), fs: fs, name: name, ctx: fs.sched.For(context.Background(), sched.Merge), blob: strings.HasSuffix(name, blobSuffix)}, nil
 }
 
 // brakingFile allows for two faults of Pebble 2.1. It panics if a write fails as it finishes
@@ -62,12 +67,14 @@ type brakingFile struct {
 	*bufferedFile
 	fs        brakingFS
 	name      string
+	ctx       context.Context
 	blob      bool
 	unclaimed int // bytes that the room has not been told of
 	err       error
 }
 
 func (f *brakingFile) Write(p []byte) (int, error) {
+	_ = sched.Step(f.ctx) // That context never ends.
 	switch f.unclaimed += len(p); {
 	case f.err != nil || f.blob && len(p) <= pebbleBufferBytes:
 	case f.fs.brake.on.Load():

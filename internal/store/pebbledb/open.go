@@ -25,6 +25,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/files"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
@@ -41,8 +42,9 @@ type Options struct {
 	OnCorruption func(pebble.DataCorruptionInfo)
 	// OnBadCompaction is told each time that such a file stops a compaction.
 	OnBadCompaction func(error)
-	Eraser          *Eraser // optional
-	Brake           *Brake  // optional
+	Eraser          *Eraser          // optional
+	Brake           *Brake           // optional
+	Sched           *sched.Scheduler // optional
 	// Reserve, if set, gives the free space under which a disk is nearly full. Compactions then fail rather than fill it.
 	Reserve func(vfs.DiskUsage) uint64
 }
@@ -64,7 +66,7 @@ func Open(o Options) (*pebble.DB, error) {
 			o.OnCorruption(info)
 		}
 	}
-	blobs := &blobCheckingFS{FS: manifestNotingFS{manifestCopyingFS{markerSyncingFS{eraser.fs}}}, report: damaged, openBlobs: new(sync.Map)}
+	blobs := &blobCheckingFS{FS: manifestNotingFS{manifestCopyingFS{markerSyncingFS{TakingTurns(eraser.fs, o.Sched)}}}, report: damaged, openBlobs: new(sync.Map)}
 	o.Cache.files, o.Cache.dir = blobs, o.Dir
 	rewrites := &rewriteGuardingFS{FS: blobs}
 	brake := cmp.Or(o.Brake, new(Brake))
@@ -73,7 +75,7 @@ func Open(o Options) (*pebble.DB, error) {
 	room := &room{fs: eraser.fs, dir: o.Dir, reserve: o.Reserve, outputs: map[string]output{}}
 	eraser.room, brake.room = room, room
 	opts := &pebble.Options{
-		FS:                          &brakingFS{bufferedFS{rewrites}, brake, room}, // A pointer, as Ingest compares it.
+		FS:                          &brakingFS{bufferedFS{rewrites}, brake, room, o.Sched}, // A pointer, as Ingest compares it.
 		BytesPerSync:                writeBackBytes,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,

@@ -175,9 +175,9 @@ function loadView({ load, directory, repos, hosts }) {
 
 /** @type {(n: NodeStats) => string | undefined} */
 const paceNote = ({ pace, backfill_paused: paused }) => {
-  if (pace.overloaded) return `Overloaded: commits are ${pace.late_s} s later than usual`;
+  if (pace.overloaded) return "Overloaded: no core is idle, so bulk work is slow";
   if (paused) return `Backfill waits: ${paused}`;
-  return pace.used_cores > 0 ? `Bulk work uses ${pace.used_cores} of the ${pace.share_cores} cores that the stream can spare` : undefined;
+  return pace.share_cores > 0 && pace.used_cores > 0 ? `Bulk work uses ${pace.used_cores} cores beside the stream` : undefined;
 };
 
 /**

@@ -1,0 +1,230 @@
+package sched
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// stepTime is how long work keeps a core that it has been given. Go would take it away only after ten times that.
+	stepTime = time.Millisecond
+	// savedFloor is how much of its floor a class can save up, so that a little work never waits.
+	savedFloor = 20 * time.Millisecond
+	// Each step counts as so much youth, or a huge repo would keep its whole class waiting.
+	stepRank = 8 * stepTime
+	// period is how often the limit is steered.
+	period = 100 * time.Millisecond
+	// targetLatency is the most that 99 goroutines in 100 should wait for a core. A commit waits about ten times on its way.
+	targetLatency = 2 * time.Millisecond
+)
+
+// cores deals out steps while fewer goroutines are busy than a limit. It asks the runtime how many are, so work that
+// blocks frees its core without a word, and whatever takes no steps, live or not, has gone first already.
+//
+// The limit follows the time that goroutines wait for a core. That makes up for what the count misses:
+// calls into C and the kernel, and other programs on the same cores.
+type cores struct {
+	count   float64
+	probe   probe
+	flowing func(time.Time) bool
+
+	mu      sync.Mutex
+	queues  [classes]queue
+	waiting int
+	clock   float64 // the turn of the class that had the last step
+	polling bool
+	dealtAt time.Time
+	idleAt  time.Time // when a core was last idle, or nobody wanted one
+
+	limit     float64
+	latency   time.Duration
+	steeredAt time.Time
+	spent     time.Duration // since then
+	used      float64       // in cores
+}
+
+type queue struct {
+	waiters []*waiter // by rank
+	turn    float64   // rises with each step, by less the more the class weighs
+	owedAt  time.Time // from when its floor owes it a step
+}
+
+type waiter struct {
+	rank  time.Time
+	dealt chan struct{}
+}
+
+func newCores(count int, p probe, flowing func(time.Time) bool) *cores {
+	return &cores{count: float64(count), probe: p, flowing: flowing, limit: max(1, float64(count)*3/4), steeredAt: time.Now()}
+}
+
+// take waits for a step.
+func (c *cores) take(ctx context.Context, t *task) error {
+	w := &waiter{rank: t.began.Add(time.Duration(t.steps.Load()) * stepRank), dealt: make(chan struct{})}
+	class := t.classNow()
+	c.join(class, w)
+	select {
+	case <-w.dealt:
+		runtime.Gosched() // It may have a floor's step, on a core that others want.
+		return nil
+	default:
+	}
+	var hurried <-chan struct{}
+	if class > Repair {
+		hurried = t.hurried.Done()
+	}
+	select {
+	case <-w.dealt:
+		return nil
+	case <-hurried:
+	case <-ctx.Done():
+	}
+	if c.leave(class, w); ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return c.take(ctx, t)
+}
+
+func (c *cores) join(class Class, w *waiter) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	q := &c.queues[class]
+	at, _ := slices.BinarySearchFunc(q.waiters, w, func(a, b *waiter) int {
+		if a.rank.After(b.rank) {
+			return 1
+		}
+		return -1
+	})
+	q.waiters, q.turn = slices.Insert(q.waiters, at, w), max(q.turn, c.clock)
+	c.waiting++
+	c.dealLocked()
+}
+
+func (c *cores) leave(class Class, w *waiter) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	q := &c.queues[class]
+	if i := slices.Index(q.waiters, w); i >= 0 {
+		q.waiters = slices.Delete(q.waiters, i, i+1)
+		c.waiting--
+	}
+}
+
+// give takes back the rest of a step, and passes the core on.
+func (c *cores) give(class Class, rest time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if rest > 0 {
+		c.chargeLocked(class, -rest)
+	}
+	if c.waiting > 0 {
+		c.dealLocked()
+	}
+}
+
+// floorTime is how long a class's floor takes to earn some work. Even a small node's floors let work end within minutes.
+func (c *cores) floorTime(class Class, work time.Duration) time.Duration {
+	return time.Duration(float64(work) / (shares[class].floor * max(4, c.count)))
+}
+
+func (c *cores) chargeLocked(class Class, work time.Duration) {
+	q := &c.queues[class]
+	q.turn += work.Seconds() / shares[class].weight
+	q.owedAt = q.owedAt.Add(c.floorTime(class, work))
+	c.spent += work
+}
+
+// dealLocked gives out the steps that floors owe, and then the idle cores. Its caller's own core counts as idle.
+func (c *cores) dealLocked() {
+	now := time.Now()
+	c.steerLocked(now)
+	busy := float64(c.probe.busy())
+	if busy <= c.limit || now.Sub(c.dealtAt) > period {
+		c.idleAt = now
+	}
+	for c.dealtAt = now; ; busy++ {
+		class, owed := c.nextLocked(now, busy)
+		if class == classes {
+			break
+		}
+		q := &c.queues[class]
+		if !owed {
+			c.clock, q.owedAt = q.turn, now // What it gets beyond its floor is no debt.
+		} else if earliest := now.Add(-savedFloor); q.owedAt.Before(earliest) {
+			q.owedAt = earliest
+		}
+		c.chargeLocked(class, stepTime)
+		close(q.waiters[0].dealt)
+		q.waiters[0], q.waiters = nil, q.waiters[1:]
+		c.waiting--
+	}
+	// Nothing tells of a core that live work has left.
+	if c.waiting > 0 && !c.polling {
+		c.polling = true
+		time.AfterFunc(stepTime/2, c.poll)
+	}
+}
+
+func (c *cores) poll() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.polling = false
+	c.dealLocked()
+}
+
+// nextLocked returns a class that waits and is owed a step, or else the one whose turn it is, if so many may be busy.
+func (c *cores) nextLocked(now time.Time, busy float64) (next Class, owed bool) {
+	next = classes
+	for class := range classes {
+		switch q := &c.queues[class]; {
+		case len(q.waiters) == 0:
+		case !q.owedAt.After(now):
+			return class, true
+		case busy <= c.limitLocked(class, now) && (next == classes || q.turn < c.queues[next].turn):
+			next = class
+		}
+	}
+	return next, false
+}
+
+func (c *cores) limitLocked(class Class, now time.Time) float64 {
+	if !c.flowing(now) {
+		return 2 * c.count // No core is ever idle, and still Raft has only a short queue.
+	} else if class == Read {
+		return max(c.limit, c.count-1) // They would be refused for a latency that their requests cause, answered or not.
+	}
+	return c.limit
+}
+
+func (c *cores) steerLocked(now time.Time) {
+	elapsed := now.Sub(c.steeredAt)
+	if elapsed < period {
+		return
+	}
+	c.used += (float64(c.spent)/float64(elapsed) - c.used) * min(1, float64(elapsed)/float64(4*period))
+	c.steeredAt, c.spent = now, 0
+	if c.latency = c.probe.latency(); c.latency > targetLatency {
+		c.limit *= 0.9
+	} else {
+		c.limit += c.count / 16
+	}
+	// The network is polled at once only while a core is idle.
+	c.limit = max(min(c.limit, c.count-1), c.count/4, 1)
+}
+
+func (c *cores) state() State {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	c.steerLocked(now)
+	hundredths := func(x float64) float64 { return math.Round(100*max(0, x)) / 100 }
+	s := State{LateSeconds: c.latency.Round(time.Millisecond).Seconds(), Used: hundredths(c.used)}
+	if c.flowing(now) {
+		s.Share, s.Overloaded = hundredths(c.limit), c.waiting > 0 && now.Sub(c.idleAt) > time.Second
+	}
+	return s
+}

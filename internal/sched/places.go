@@ -1,0 +1,67 @@
+package sched
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// longWait for a place shows that more is being downloaded than can be stored.
+const longWait = 250 * time.Millisecond
+
+// places bounds the large changes that are being prepared, since they hold memory. Each class has one for each core.
+type places struct {
+	free    [classes]*semaphore.Weighted
+	overdue atomic.Int32        // loads that have waited longWait for one
+	first   *semaphore.Weighted // held by the first in line to begin, since thousands may wait
+}
+
+func newPlaces(cores int) *places {
+	p := &places{first: semaphore.NewWeighted(1)}
+	for c := range p.free {
+		p.free[c] = semaphore.NewWeighted(int64(max(2, cores)))
+	}
+	return p
+}
+
+// Place waits until the work may prepare a large change. Leave may be called more than once.
+func Place(ctx context.Context) (leave func(), err error) {
+	t := taskOf(ctx)
+	if t == nil {
+		return func() {}, ctx.Err()
+	}
+	err = t.await(ctx, func(ctx context.Context, c Class) (err error) {
+		if c == Load {
+			timer := time.AfterFunc(longWait, func() { t.places.overdue.Add(1) })
+			defer func() {
+				if !timer.Stop() {
+					t.places.overdue.Add(-1)
+				}
+			}()
+		}
+		leave, err = hold(ctx, t.places.free[c], 1)
+		return err
+	})
+	return leave, err
+}
+
+// Begin is Yield for a download. A repo's commits wait from then on, so a load begins only while older ones are not queueing.
+func Begin(ctx context.Context, strain Strain) error {
+	if err := AwaitRoom(ctx, strain); err != nil {
+		return err
+	}
+	if t := taskOf(ctx); t != nil && t.classNow() > Repair {
+		release, err := hold(ctx, t.places.first, 1)
+		if err != nil {
+			return err
+		}
+		for t.places.overdue.Load() > 0 && t.link.flowing(time.Now()) && syncx.Sleep(ctx, strainPoll) {
+		}
+		release()
+	}
+	return Step(ctx)
+}

@@ -1,0 +1,36 @@
+package pebbledb
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/sched"
+)
+
+func TestATableGoesToTheDiskInWholePieces(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "1.sst")
+	f, err := TakingTurns(vfs.Default, sched.New()).Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	part := bytes.Repeat([]byte("abc"), sched.PieceBytes/2)
+	for range 3 {
+		_, err := f.Write(part)
+		require.NoError(t, err)
+	}
+	require.NoError(t, f.Sync())
+	if canWriteBack {
+		require.EqualValues(t, 4*sched.PieceBytes, f.(*turnsFile).sent)
+	}
+	got, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(bytes.Repeat(part, 3), got))
+
+	// The kernel reports a lost write only once, so a piece's failure must fail the sync.
+	f.(*turnsFile).err = os.ErrInvalid
+	require.ErrorIs(t, f.Sync(), os.ErrInvalid)
+	require.ErrorIs(t, f.Close(), os.ErrInvalid)
+}
