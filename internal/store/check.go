@@ -14,7 +14,7 @@ import (
 func (v View) Checked(s *actor.State) iter.Seq2[atp.Entry, error] {
 	return func(yield func(atp.Entry, error) bool) {
 		var tree verify.RootBuilder
-		for e, err := range v.Records(s.Copy, "", "", false) {
+		for e, err := range v.whole(s) {
 			if err == nil {
 				if err = tree.AddEntry(e); err != nil {
 					err = fmt.Errorf("%w: the records form no tree: %s", ErrCorrupt, err.Error())

@@ -9,6 +9,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/sched"
+	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -132,6 +134,8 @@ func deleted(e atp.Entry) atp.Op {
 func (s *Shard) held(base *actor.State) iter.Seq2[atp.Entry, error] {
 	if base.Damaged {
 		return s.View.Salvage(base.Copy)
+	} else if base.Records >= store.ReadAheadRecords {
+		return syncx.Ahead(s.View.Checked(base), func(e atp.Entry) int { return len(e.Path) + len(e.Record) })
 	}
 	return s.View.Checked(base)
 }
