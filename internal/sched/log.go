@@ -28,11 +28,11 @@ type logRoom struct {
 	window *semaphore.Weighted
 	size   int64
 
-	mu        sync.Mutex
-	markup    float64
-	quickest  lowest
-	slowest   time.Duration // since steeredAt
-	steeredAt time.Time
+	mu                sync.Mutex
+	markup            float64
+	quickest          lowest
+	slowest           time.Duration // since steeredAt
+	steeredAt, slowAt time.Time
 }
 
 func newLogRoom(cores int) *logRoom {
@@ -52,11 +52,17 @@ func (s *Scheduler) Synced(took time.Duration) {
 	if l.slowest = max(l.slowest, took); now.Sub(l.steeredAt) < period {
 		return
 	} else if l.slowest > slowSync+2*l.quickest.value() {
-		l.markup = min(l.markup*1.5, mostMarkup)
+		l.markup, l.slowAt = min(l.markup*1.5, mostMarkup), now
 	} else {
-		l.markup = max(l.markup*0.9, leastMarkup)
+		l.markup = max(l.markup*0.97, leastMarkup)
 	}
 	l.slowest, l.steeredAt = 0, now
+}
+
+func (l *logRoom) wasSlow() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Since(l.slowAt) < slowLasts
 }
 
 // Strain says why a store can take nothing but live commits and repairs now, or returns "".
@@ -95,7 +101,7 @@ func Propose(ctx context.Context, strain Strain, rows, bytes int) (release func(
 	cost := float64(rows*1500 + bytes*4)
 	if t.link.flowing(time.Now()) {
 		t.log.mu.Lock()
-		if t.classNow() > Repair {
+		if t.class > Repair { // Hurried or not, since most loads are hurried when the disk is slow.
 			cost *= t.log.markup
 		} else {
 			cost *= leastMarkup

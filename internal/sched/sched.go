@@ -5,7 +5,7 @@
 //	All else    has a [Class], and gets what those two leave. Each class has a floor, so its work always ends.
 //
 // Go has no priorities, a disk's queue has none, and a log is in order. So live work is protected by never letting much
-// stand in front of it: a millisecond of a core that was idle (cores.go), a megabyte on its way to the disk (disk.go),
+// stand in front of it: a millisecond of a core that was idle (cores.go), two megabytes on their way to the disk (disk.go),
 // and a few entries in the log (log.go). The link, whose queues are out of sight, is steered by the age of the stream (link.go).
 //
 // Work of a class has a context from [Scheduler.For], and calls [Step] at least once a millisecond, with no shared lock held.
@@ -31,18 +31,20 @@ const (
 	Repair               // a repo's commits wait for it
 	Rebuild              // snapshots, and backups
 	Merge                // merges and compactions
-	Load                 // first loads, with their listings and downloads
+	Load                 // first loads, with their keys and downloads
+	List                 // listings, which would otherwise crowd out the loads that they ask for
 	Upkeep               // the scrub, the eraser, scans and migrations
 	classes
 )
 
 func (c Class) String() string {
-	return [classes]string{"read", "repair", "rebuild", "merge", "load", "upkeep"}[c]
+	return [classes]string{"read", "repair", "rebuild", "merge", "load", "list", "upkeep"}[c]
 }
 
 // shares has each class's weight, by which they divide the idle cores, and its floor, as a part of all cores.
 var shares = [classes]struct{ weight, floor float64 }{
-	Read: {16, 1.0 / 4}, Repair: {16, 1.0 / 8}, Rebuild: {8, 1.0 / 16}, Merge: {8, 1.0 / 8}, Load: {4, 1.0 / 16}, Upkeep: {1, 1.0 / 64},
+	Read: {16, 1.0 / 4}, Repair: {16, 1.0 / 8}, Rebuild: {8, 1.0 / 16}, Merge: {8, 1.0 / 8},
+	Load: {4, 1.0 / 16}, List: {1, 1.0 / 32}, Upkeep: {1, 1.0 / 64},
 }
 
 // Scheduler admits one node's work.

@@ -84,7 +84,7 @@ func (n *node) flood(of ...Class) map[Class]float64 {
 func TestEachClassGetsItsFloorAndNoMoreWhileLiveWorkHasAllCores(t *testing.T) {
 	onNode(t, true, func(n *node) {
 		n.live.Store(100)
-		for c, cores := range n.flood(Read, Repair, Rebuild, Merge, Load, Upkeep) {
+		for c, cores := range n.flood(Read, Repair, Rebuild, Merge, Load, List, Upkeep) {
 			require.InEpsilon(n.t, shares[c].floor*testCores, cores, 0.05, c)
 		}
 		require.False(n.t, n.State().Overloaded, "nothing waits")
@@ -184,7 +184,7 @@ func TestAHurriedLoadWaitsForNeitherAStrainNorOtherLoads(t *testing.T) {
 func TestLoadsPutLessIntoALogWhoseSyncsHaveSlowed(t *testing.T) {
 	onNode(t, true, func(n *node) {
 		fitsAfter := func(sync time.Duration, c Class) (parts int) {
-			for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(sync) {
+			for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(sync) {
 				n.Synced(sync)
 			}
 			ctx, cancel := context.WithTimeout(n.For(n.ctx, c), time.Second)
@@ -236,15 +236,39 @@ func TestDownloadsSlowToTheirFloorsWhileTheStreamIsLate(t *testing.T) {
 	})
 }
 
-func TestOnlyAFewPiecesAreOnTheirWayToTheDisk(t *testing.T) {
-	onNode(t, false, func(n *node) {
-		began := time.Now()
-		var files sync.WaitGroup
-		for range 10 * diskTurns {
-			files.Go(func() { n.WriteBack(func() { time.Sleep(time.Millisecond) }) })
+func TestLessIsOnItsWayToTheDiskAfterASlowSync(t *testing.T) {
+	onNode(t, true, func(n *node) {
+		mostOnItsWay := func() (most int64) {
+			var mu sync.Mutex
+			var files sync.WaitGroup
+			var sent, arrived int64
+			for range 10 {
+				files.Go(func() {
+					next := int64(5)
+					assert.NoError(n.t, n.WriteBack(next, PieceBytes, func(from, bytes int64) error {
+						assert.Equal(n.t, next, from)
+						mu.Lock()
+						next, sent, most = next+bytes, sent+bytes, max(most, sent+bytes-arrived)
+						mu.Unlock()
+						time.Sleep(time.Millisecond)
+						mu.Lock()
+						defer mu.Unlock()
+						arrived += bytes
+						return nil
+					}))
+				})
+			}
+			files.Wait()
+			require.EqualValues(n.t, 10*PieceBytes, arrived)
+			return most
 		}
-		files.Wait()
-		require.Equal(n.t, 10*time.Millisecond, time.Since(began))
+		n.Synced(time.Millisecond)
+		require.EqualValues(n.t, diskTurns*PieceBytes, mostOnItsWay())
+		time.Sleep(period)
+		n.Synced(50 * time.Millisecond)
+		require.EqualValues(n.t, slowBytes, mostOnItsWay())
+		time.Sleep(slowLasts)
+		require.EqualValues(n.t, diskTurns*PieceBytes, mostOnItsWay())
 	})
 }
 

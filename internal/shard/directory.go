@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/identity"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -114,11 +115,11 @@ func (l *Leader) takeExport(ctx context.Context, entries []Exported) error {
 		r.Exported(l.world(), actor.Entry{Identity: id, Seq: e.Seq, Repeated: e.Repeated, Made: e.Made})
 	}
 	if !l.world().AwaitsExport() {
-		return l.bulkEvents(ctx, len(dids), func(i int) string { return dids[i] }, take, nil)
+		return l.bulkEvents(ctx, sched.Load, len(dids), func(i int) string { return dids[i] }, take, nil)
 	}
 	// On the first reading nearly every entry is news, and trying each in turn
 	// would leave the export slower than the lookups that it is to spare.
-	l.giveWay(ctx, len(dids))
+	l.giveWay(ctx, sched.Load, len(dids))
 	return l.each(ctx, dids, func(i int, r *repo) { take(i, &r.Repo) })
 }
 

@@ -87,8 +87,11 @@ func (k *keyless) starving() (starving []store.Queue, err error) {
 	if err != nil {
 		return nil, err
 	}
-	left := map[store.Queue]int64{}
+	left, ctx := map[store.Queue]int64{}, k.l.env.Sched.For(k.l.ctx, sched.Load)
 	for _, q := range queues {
+		if err := sched.Step(ctx); err != nil {
+			return nil, err
+		}
 		ready, err := k.l.view.Wanted(store.Queue{Host: q.Host, Class: actor.Backfill}, "", readyRepos)
 		if err != nil {
 			return nil, err

@@ -27,7 +27,7 @@ func (l *Leader) Listed(ctx context.Context, host string, rows []hosts.Listed) (
 		}
 		return same
 	})
-	err = l.bulkEvents(ctx, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
+	err = l.bulkEvents(ctx, sched.List, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
 		if host == l.env.Seed {
 			r.Offered(l.world(), claim(rows[i]))
 		} else {
@@ -123,7 +123,7 @@ func (l *Leader) loadedFrom(host string, after uint32, n int, pick func(id uint3
 // bulkEvents gives n events to their repos. Each is first tried on a copy of
 // the stored state, since nearly all of a sweep changes nothing. That state says nothing
 // of an event which follows another for the same repo. peek, if not nil, sees it.
-func (l *Leader) bulkEvents(ctx context.Context, n int, did func(int) string, event func(int, *actor.Repo), peek func(*actor.State)) error {
+func (l *Leader) bulkEvents(ctx context.Context, c sched.Class, n int, did func(int) string, event func(int, *actor.Repo), peek func(*actor.State)) error {
 	dids := make([]string, n)
 	for i := range dids {
 		dids[i] = did(i)
@@ -153,7 +153,7 @@ func (l *Leader) bulkEvents(ctx context.Context, n int, did func(int) string, ev
 		}
 	}
 	if !loaded {
-		l.giveWay(ctx, len(dids))
+		l.giveWay(ctx, c, len(dids))
 	}
 	return l.each(ctx, dids, func(i int, r *repo) { event(indexes[i], &r.Repo) })
 }
@@ -164,11 +164,11 @@ const heldRate, maxHeld = 500, 2 * time.Second
 
 // giveWay slows n such rows or entries. It never stops them, since pages are dealt in order,
 // and the next may tell of a loaded repo's key or status.
-func (l *Leader) giveWay(ctx context.Context, n int) {
+func (l *Leader) giveWay(ctx context.Context, c sched.Class, n int) {
 	if n > 0 {
 		ctx, cancel := context.WithTimeout(ctx, min(time.Duration(n*l.env.Shards)*time.Second/heldRate, maxHeld))
 		defer cancel()
-		_ = l.giveWayAs(ctx, sched.Load) // It fails only when the time is up.
+		_ = l.giveWayAs(ctx, c) // It fails only when the time is up.
 	}
 }
 

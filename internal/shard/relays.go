@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -23,7 +24,7 @@ func (l *Leader) Relayed(ctx context.Context, relay string, rows []hosts.Listed,
 		return ctx.Err()
 	}
 	active := l.activeSince(relay, gaps)
-	return l.bulkEvents(ctx, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
+	return l.bulkEvents(ctx, sched.List, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
 		w, row, hasSay := l.world(), rows[i], l.jobs.HasSay(relay, &r.State)
 		if row.Active && !row.Redirected {
 			active.mark(r.ID)

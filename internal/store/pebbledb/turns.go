@@ -39,14 +39,24 @@ type turnsFile struct {
 
 func (f *turnsFile) Write(p []byte) (int, error) {
 	n, err := f.File.Write(p)
-	for f.written += int64(n); err == nil && canWriteBack && f.written-f.sent >= sched.PieceBytes; f.sent += sched.PieceBytes {
-		if err = f.wait(); err == nil {
-			from := f.sent
-			f.sending.Go(func() { f.sched.WriteBack(func() { f.err = writeBack(f.Fd(), from, sched.PieceBytes) }) })
-		}
+	for f.written += int64(n); err == nil && f.written-f.sent >= sched.PieceBytes; {
+		err = f.send(sched.PieceBytes)
 	}
 	return n, err
 }
+
+func (f *turnsFile) send(bytes int64) error {
+	from, err := f.sent, f.wait()
+	if f.sent += bytes; err == nil && canWriteBack {
+		f.sending.Go(func() {
+			f.err = f.sched.WriteBack(from, bytes, func(from, bytes int64) error { return writeBack(f.Fd(), from, bytes) })
+		})
+	}
+	return err
+}
+
+// sendRest keeps a sync from sending a last piece out of turn.
+func (f *turnsFile) sendRest() error { return cmp.Or(f.send(f.written-f.sent), f.wait()) }
 
 // wait must come before a sync, which no longer reports a failure that the kernel has reported to a piece.
 func (f *turnsFile) wait() error {
@@ -61,6 +71,6 @@ func (f *turnsFile) SyncTo(length int64) (fullSync bool, err error) {
 	return f.File.SyncTo(length)
 }
 
-func (f *turnsFile) Sync() error     { return cmp.Or(f.wait(), f.File.Sync()) }
-func (f *turnsFile) SyncData() error { return cmp.Or(f.wait(), f.File.SyncData()) }
+func (f *turnsFile) Sync() error     { return cmp.Or(f.sendRest(), f.File.Sync()) }
+func (f *turnsFile) SyncData() error { return cmp.Or(f.sendRest(), f.File.SyncData()) }
 func (f *turnsFile) Close() error    { return cmp.Or(f.wait(), f.File.Close()) }

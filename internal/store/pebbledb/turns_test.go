@@ -12,7 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/sched"
 )
 
-func TestATableGoesToTheDiskInWholePieces(t *testing.T) {
+func TestATableGoesToTheDiskInPieces(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "1.sst")
 	f, err := TakingTurns(vfs.Default, sched.New()).Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
@@ -22,9 +22,7 @@ func TestATableGoesToTheDiskInWholePieces(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.NoError(t, f.Sync())
-	if canWriteBack {
-		require.EqualValues(t, 4*sched.PieceBytes, f.(*turnsFile).sent)
-	}
+	require.EqualValues(t, 3*len(part), f.(*turnsFile).sent)
 	got, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(bytes.Repeat(part, 3), got))
