@@ -175,6 +175,17 @@ func StepAt(ctx context.Context, n int) error {
 	return Step(ctx)
 }
 
+// stepChores take about a millisecond, on all replicas together.
+const stepChores = 32
+
+// Chore comes before the nth of many small chores. They may run on the pool, so it pays by their number, and not by time.
+// Each step joins the back of the queue, or a long page would hold up its whole class.
+func Chore(ctx context.Context, n int) {
+	if t := taskOf(ctx); t != nil && n%stepChores == 0 {
+		_ = t.cores.take(ctx, &task{class: t.classNow(), began: time.Now(), hurried: t.hurried}) // The chores go on if ctx ends.
+	}
+}
+
 func hold(ctx context.Context, s *semaphore.Weighted, n int64) (release func(), err error) {
 	if err := s.Acquire(ctx, n); err != nil {
 		return nil, err

@@ -119,8 +119,7 @@ func (l *Leader) takeExport(ctx context.Context, entries []Exported) error {
 	}
 	// On the first reading nearly every entry is news, and trying each in turn
 	// would leave the export slower than the lookups that it is to spare.
-	l.giveWay(ctx, sched.Load, len(dids))
-	return l.each(ctx, dids, func(i int, r *repo) { take(i, &r.Repo) })
+	return l.each(l.giveWay(ctx, sched.Load, len(dids)), dids, func(i int, r *repo) { take(i, &r.Repo) })
 }
 
 // noteDirectory records how much of the export the shard has had.

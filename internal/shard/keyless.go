@@ -88,10 +88,8 @@ func (k *keyless) starving() (starving []store.Queue, err error) {
 		return nil, err
 	}
 	left, ctx := map[store.Queue]int64{}, k.l.env.Sched.For(k.l.ctx, sched.Load)
-	for _, q := range queues {
-		if err := sched.Step(ctx); err != nil {
-			return nil, err
-		}
+	for i, q := range queues {
+		sched.Chore(ctx, i)
 		ready, err := k.l.view.Wanted(store.Queue{Host: q.Host, Class: actor.Backfill}, "", readyRepos)
 		if err != nil {
 			return nil, err

@@ -153,7 +153,7 @@ func (l *Leader) bulkEvents(ctx context.Context, c sched.Class, n int, did func(
 		}
 	}
 	if !loaded {
-		l.giveWay(ctx, c, len(dids))
+		ctx = l.giveWay(ctx, c, len(dids))
 	}
 	return l.each(ctx, dids, func(i int, r *repo) { event(indexes[i], &r.Repo) })
 }
@@ -162,14 +162,14 @@ func (l *Leader) bulkEvents(ctx context.Context, c sched.Class, n int, did func(
 // whole cluster, and a page waits for maxHeld at most.
 const heldRate, maxHeld = 500, 2 * time.Second
 
-// giveWay slows n such rows or entries. It never stops them, since pages are dealt in order,
-// and the next may tell of a loaded repo's key or status.
-func (l *Leader) giveWay(ctx context.Context, c sched.Class, n int) {
-	if n > 0 {
-		ctx, cancel := context.WithTimeout(ctx, min(time.Duration(n*l.env.Shards)*time.Second/heldRate, maxHeld))
-		defer cancel()
-		_ = l.giveWayAs(ctx, c) // It fails only when the time is up.
-	}
+// giveWay slows n such rows or entries. It never stops them, since pages are dealt in order, and the next
+// may tell of a loaded repo's key or status. With the context that it returns, each takes steps in a class.
+func (l *Leader) giveWay(ctx context.Context, c sched.Class, n int) context.Context {
+	ctx = l.env.Sched.For(ctx, c)
+	held, cancel := context.WithTimeout(ctx, min(time.Duration(n*l.env.Shards)*time.Second/heldRate, maxHeld))
+	defer cancel()
+	_ = sched.AwaitRoom(held, l.log.Strain) // It fails only when the time is up.
+	return ctx
 }
 
 // isBusy reports whether a repo's stored state may be out of date.

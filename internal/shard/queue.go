@@ -155,6 +155,7 @@ func (l *Leader) eachLive(ctx context.Context, dids []string, arrived time.Time,
 	wg.Add(len(dids))
 	done := func(*entry.Ticket) { wg.Done() }
 	for i, did := range dids {
+		sched.Chore(ctx, i)
 		l.sendLive(did, arrived, message{func(r *repo) { step(i, r) }, done})
 	}
 	if wg.Wait(); l.ctx.Err() != nil {
