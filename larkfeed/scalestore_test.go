@@ -55,7 +55,7 @@ func openModelStore(b *testing.B, shards int) *modelStore {
 		return fn()
 	}
 	s.merger = &layers.Merger{
-		DB: db, FS: vfs.Default, Dir: b.TempDir(), Overloaded: func() bool { return false },
+		DB: db, FS: vfs.Default, Dir: b.TempDir(),
 		Hold: func(store.Shard) (layers.Guard, error) { return guard, nil }, OnFailure: func(_ store.Shard, err error) { b.Error(err) },
 	}
 	stopMerging := inBackground(func(ctx context.Context) { s.merger.Run(ctx, shards) })

@@ -54,7 +54,7 @@ func NewAppModel(d *storetest.Disk) *AppModel {
 	m := &AppModel{Disk: d, Private: map[Place]string{}, Index: map[Place]string{}, Sums: map[Place]int64{}, pending: map[uint32][]*store.Writes{}}
 	var installing sync.Mutex
 	m.merger = &Merger{
-		DB: d.DB, FS: d.FS, Dir: "merges", Overloaded: func() bool { return false },
+		DB: d.DB, FS: d.FS, Dir: "merges",
 		Hold: func(s store.Shard) (Guard, error) {
 			if s != d.Shard {
 				return nil, os.ErrNotExist

@@ -75,7 +75,7 @@ func BenchmarkMerge(b *testing.B) {
 	defer db.Close()
 	s := &stager{writes: store.Shard(0).NewWrites()}
 	s.writes.PutApp(store.App{ID: 1, Name: "app"})
-	m := merge{Merger: &Merger{DB: db, FS: vfs.Default, Dir: b.TempDir(), Overloaded: func() bool { return false }}}
+	m := merge{Merger: &Merger{DB: db, FS: vfs.Default, Dir: b.TempDir()}}
 	for repo := range uint32(32) {
 		s.draw(1000 + repo)
 		m.inputs = append(m.inputs, s.stage(b, 1000+repo)...)

@@ -44,8 +44,6 @@ type Merger struct {
 	Dir string
 	// Hold fails while the node has no whole replica of the shard.
 	Hold func(store.Shard) (Guard, error)
-	// Overloaded reports whether live work is late. Merges then wait, unless backfill waits for them.
-	Overloaded func() bool
 	// Step, if set, waits until a merge may use its core for another millisecond.
 	Step func(context.Context) error
 	// Date, if set, lets merges drop what expiring counters no longer count. It is zero while it is in doubt.
@@ -401,8 +399,6 @@ func (m *Merger) pause(ctx context.Context) error {
 	runtime.Gosched()
 	if m.Step != nil && !m.Behind() {
 		_ = m.Step(ctx) // It fails only with ctx.
-	}
-	for m.Overloaded() && !m.Behind() && syncx.Sleep(ctx, planEvery) {
 	}
 	return ctx.Err()
 }
