@@ -76,7 +76,7 @@ func (q *Service) joinBatch(req countRequest) (_ *sumBatch, from int) {
 	all := &q.sumBatches
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if b := all.open; b != nil && (b.App != req.App || !b.gapsAsk.equals(req.gapsAsk) || len(b.Arg)+len(req.Arg) > batchKeys) {
+	if b := all.open; b != nil && (b.App != req.App || !b.equals(req.gapsAsk) || len(b.Arg)+len(req.Arg) > batchKeys) {
 		b.timer.Reset(0)
 		all.open = nil
 	}
