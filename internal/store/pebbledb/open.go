@@ -66,7 +66,7 @@ func Open(o Options) (*pebble.DB, error) {
 			o.OnCorruption(info)
 		}
 	}
-	blobs := &blobCheckingFS{FS: manifestNotingFS{manifestCopyingFS{markerSyncingFS{TakingTurns(eraser.fs, o.Sched)}}}, report: damaged, openBlobs: new(sync.Map)}
+	blobs := &blobCheckingFS{FS: manifestNotingFS{manifestCopyingFS{markerSyncingFS{turnsFS{eraser.fs, o.Sched, true}}}}, report: damaged, openBlobs: new(sync.Map)}
 	o.Cache.files, o.Cache.dir = blobs, o.Dir
 	rewrites := &rewriteGuardingFS{FS: blobs}
 	brake := cmp.Or(o.Brake, new(Brake))

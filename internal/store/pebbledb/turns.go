@@ -9,20 +9,22 @@ import (
 	"github.com/larkfeed/atmirror/internal/sched"
 )
 
-// TakingTurns returns a file system whose tables and blob files go to the disk in turns, so that they do not stall
-// the log's syncs.
-func TakingTurns(fs vfs.FS, s *sched.Scheduler) vfs.FS { return turnsFS{fs, s} }
+// TakingTurns returns a file system whose new files go to the disk in turns, so that they do not stall the log's syncs.
+// They must be written from start to end.
+func TakingTurns(fs vfs.FS, s *sched.Scheduler) vfs.FS { return turnsFS{FS: fs, sched: s} }
 
 type turnsFS struct {
 	vfs.FS
 	sched *sched.Scheduler
+	// onlyData leaves out the store's manifest, for which live writes may wait.
+	onlyData bool
 }
 
 func (fs turnsFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs turnsFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	if err != nil || !isDataFile(name) || f.Fd() == vfs.InvalidFd {
+	if err != nil || fs.onlyData && !isDataFile(name) || f.Fd() == vfs.InvalidFd {
 		return f, err
 	}
 	return &turnsFile{File: f, sched: fs.sched}, nil

@@ -13,7 +13,7 @@ import (
 )
 
 func TestATableGoesToTheDiskInPieces(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "1.sst")
+	path := filepath.Join(t.TempDir(), "run")
 	f, err := TakingTurns(vfs.Default, sched.New()).Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	part := bytes.Repeat([]byte("abc"), sched.PieceBytes/2)
