@@ -160,7 +160,7 @@ above sound, and able to fail. These promises had no rule:
 | P2 | A retired key signs nothing; a migration is followed | The forged revision in any answer; an old key or host in `/v1/identities` at the end |
 | P5, apps.md | `listRecords` and search are linearizable | A page that passes the place of a record which had been seen, or has one whose deletion had |
 | feed.md | `collections` leaves out only what does not match | Ops that do not sum to the filtered difference; a gap in which it changed |
-| tap.md | At least once, in order by repo, with ids that are the same on every node | An id for two events; a first delivery after a later revision's; events that do not add up to the records |
+| tap.md | At least once, in order by repo, with ids that are the same on every node | An id for two events; a first delivery after a later revision's, unless its record was held; events that do not add up to the records |
 | P3, hosts.md | Every host is swept once the stream is quiet | A last commit, lost on each host as the traffic ends, that is not found |
 | stream.md | Several relays, each read by one node | Any rule, with `--relays` |
 | replication.md | A copy of a disk takes its original's place, and no write is lost | Any rule, while clients ask both |
