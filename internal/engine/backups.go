@@ -18,12 +18,12 @@ func (n *Node) Backups() *backup.Source { return n.backups }
 type backupLeaders struct{ n *Node }
 
 func (b backupLeaders) Acked(ctx context.Context, s int) (position uint64, err error) {
-	err = b.n.withLeader(ctx, s, func(_ context.Context, l *shard.Leader) error { position = l.Acked(); return nil })
+	err = b.n.withLeader(ctx, s, func(_ context.Context, l *shard.Leader) error { position = l.Retention.Acked(); return nil })
 	return position, err
 }
 
 func (b backupLeaders) AwaitErasure(ctx context.Context, s int, upTo uint64, since time.Time) error {
-	return b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return l.AwaitErasure(ctx, upTo, since) })
+	return b.n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error { return l.Retention.AwaitErasure(ctx, upTo, since) })
 }
 
 func (b backupLeaders) Commit(ctx context.Context, s int, fn func(*layers.Stack, *store.Writes)) error {

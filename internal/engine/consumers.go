@@ -47,7 +47,7 @@ type dropRequest struct {
 func onConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Update, *changelog.Consumers, Req) (Resp, error)) *rpc.Method[Req, Resp] {
 	return rpc.Register(n.cluster.Calls(), name, rpc.Leader, func(ctx context.Context, s int, req Req) (resp Resp, err error) {
 		err = n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error {
-			return l.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) (err error) {
+			return l.Retention.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) (err error) {
 				resp, err = fn(u, cs, req)
 				return err
 			})
@@ -58,7 +58,7 @@ func onConsumers[Req, Resp any](n *Node, name string, fn func(changelog.Update, 
 
 // orderConsumers makes a change that another can undo.
 func orderConsumers(ctx context.Context, l *shard.Leader, placed func(), fn func(changelog.Update, *changelog.Consumers) error) error {
-	return l.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) error {
+	return l.Retention.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) error {
 		placed()
 		return fn(u, cs)
 	})
@@ -114,12 +114,12 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 		deleteConsumer: onOrder(n, "consumer.delete", func(ctx context.Context, l *shard.Leader, r dropRequest, _ func()) (none, error) {
 			due, err := hasConsumer(n.local(l.ID()), r.Name, func(c store.Consumer) bool { return c.Began <= r.Ordered })
 			if due && err == nil {
-				err = l.DeleteConsumer(ctx, r.Name)
+				err = l.Retention.DeleteConsumer(ctx, r.Name)
 			}
 			return none{}, err
 		}),
 		hurryErasures: onLeader(n, "consumer.hurry", func(ctx context.Context, l *shard.Leader, dids []string) error {
-			return l.HurryErasures(ctx, dids)
+			return l.Retention.HurryErasures(ctx, dids)
 		}),
 		consumers: query.OnReplica(n.views, "consumer.list", func(v store.View, _ none) ([]changelog.Progress, error) { return changelog.AllProgress(v) }),
 		connections: rpc.RegisterNode(n.cluster.Calls(), "consumer.connections", func(context.Context, none) (map[string]int, error) {

@@ -65,7 +65,7 @@ func TestAnAppsPositionsRiseWhenAnOlderBackupSoonFollowsThatOfALongLog(t *testin
 	w.converge()
 	grownBy := func(length uint64) *bytes.Buffer {
 		require.NoError(t, w.node.withLeader(t.Context(), 0, func(ctx context.Context, l *shard.Leader) error {
-			return l.UpdateConsumers(ctx, func(u changelog.Update, _ *changelog.Consumers) error {
+			return l.Retention.UpdateConsumers(ctx, func(u changelog.Update, _ *changelog.Consumers) error {
 				u.Header.LogFloor = length
 				return nil
 			})

@@ -29,7 +29,7 @@ func TestNewIDsPassThoseThatWereGivenFarBeyondTheLastAck(t *testing.T) {
 	}
 	useMany()
 	require.NoError(t, w.node.withLeader(t.Context(), 0, func(ctx context.Context, l *shard.Leader) error {
-		return l.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) error {
+		return l.Retention.UpdateConsumers(ctx, func(u changelog.Update, cs *changelog.Consumers) error {
 			cs.Renumber(u, math.MaxUint64) // as an erasure does
 			return nil
 		})

@@ -168,7 +168,7 @@ func (n *Node) Stats() Stats {
 // lacksTakedowns reports whether this node knows that some relay may have taken down accounts that are served.
 func (n *Node) lacksTakedowns() bool {
 	for _, l := range n.leaders.Range {
-		if l.(*shard.Leader).LacksTakedowns() {
+		if l.(*shard.Leader).Reviews.LacksTakedowns() {
 			return true
 		}
 	}

@@ -15,17 +15,9 @@ func (l *Leader) narrow() error {
 	if l.log.Locked(func(h *store.Header) { done = h.Narrowed }); done {
 		return nil
 	}
-	done, err := l.stepEach(narrowRate, (*actor.Repo).NeedsNarrowing, (*actor.Repo).Narrow)
+	done, err := l.visits.StepEach(narrowRate, (*actor.Repo).NeedsNarrowing, (*actor.Repo).Narrow)
 	if done {
 		l.log.Note(func(h *store.Header) { h.Narrowed = true })
 	}
 	return err
-}
-
-// stepEach runs step for the repos that are due, and reports whether it came to the end.
-func (l *Leader) stepEach(perSecond int, due func(*actor.Repo, actor.World) bool, step func(*actor.Repo, actor.World)) (done bool, _ error) {
-	return l.visitSlowly("", perSecond, func(r *actor.Repo) bool { return due(r, l.world()) }, func(did string) (bool, error) {
-		_, err := l.call(did, func(r *repo) { step(&r.Repo, l.world()) })
-		return true, err
-	})
 }

@@ -63,7 +63,7 @@ func (l *Leader) scanEarlyTracks() (done bool, _ error) {
 	l.mu.Lock()
 	dids := slices.Sorted(maps.Keys(l.repos)) // A track that met the raise may have yet to reach the log.
 	l.mu.Unlock()
-	return l.scan("", func(did string, s *actor.State) {
+	return l.visits.Scan("", func(did string, s *actor.State) {
 		if isChosen(s) {
 			dids = append(dids, did)
 		}

@@ -41,6 +41,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
+	"github.com/larkfeed/atmirror/internal/shard/retention"
 	"github.com/larkfeed/atmirror/internal/staleness"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -102,6 +103,9 @@ type Env struct {
 	last       lastCommit // from any stream
 	lastByHost sync.Map   // host -> *lastCommit
 }
+
+// LogLimits bound the change log.
+type LogLimits = retention.Limits
 
 // Hosts makes the requests to hosts and relays. See hosts.Service.
 type Hosts interface {

@@ -118,7 +118,7 @@ func (l *Leader) scanExpected() error {
 	e.mu.Unlock()
 
 	pace := rate.NewLimiter(rate.Limit(scanRate/l.env.Shards), scanStep)
-	for after, read := "", scanStep; read == scanStep && pace.WaitN(l.ctx, scanStep) == nil && l.giveWayToStream(); {
+	for after, read := "", scanStep; read == scanStep && pace.WaitN(l.ctx, scanStep) == nil && l.visits.GiveWay() == nil; {
 		read = 0
 		err := l.view.States(after, func(did string, s *actor.State) bool {
 			e.scanned(&actor.Repo{DID: did, State: *s})

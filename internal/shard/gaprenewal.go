@@ -43,7 +43,7 @@ func (l *Leader) renewalPass(gap actor.Time) (whole bool, err error) {
 		w.GapAt = gap
 		return r.NeedsRenewal(w)
 	}
-	done, err := l.visitSlowly(after, renewalRate, due, func(did string) (bool, error) {
+	done, err := l.visits.Slowly(after, renewalRate, due, func(did string) (bool, error) {
 		failed, err := l.lookUp(did, false, func(r *repo) bool { return due(&r.Repo) })
 		l.log.Locked(func(h *store.Header) { h.RenewedTo = did })
 		// The repo tries again by itself, so a directory that is down must not be left with many such.

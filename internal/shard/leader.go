@@ -17,6 +17,9 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
+	"github.com/larkfeed/atmirror/internal/shard/retention"
+	"github.com/larkfeed/atmirror/internal/shard/review"
+	"github.com/larkfeed/atmirror/internal/shard/visit"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
@@ -24,6 +27,11 @@ import (
 
 // Leader runs one shard for as long as one Lead lasts.
 type Leader struct {
+	// These jobs reach the core only through visits.
+	Retention *retention.Keeper
+	Reviews   *review.Reviewer
+	visits    *visit.Shard
+
 	env     *Env
 	scope   store.Scope
 	shard   store.Shard
@@ -49,15 +57,11 @@ type Leader struct {
 	overtaken     moment // the date at which a commit from a host's stream last had to wait
 	timers        timers
 	expected      expected
-	reviews       reviews
 	backlog       backlog
 	refiltering   refiltering
 	stored        *stored
 	states        *store.StateCache
 	consumers     *changelog.Consumers // guarded by the log's lock
-	acked         ackedPast
-	logAge        logAge
-	erasures      erasureRounds
 	writingLabels syncx.LongMutex
 	folds         chan foldRequest
 	lookups       lookups
@@ -123,6 +127,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 		Leader: port{l}, Shard: l.changes, Hosts: env.Hosts, DB: env.DB, Spool: verify.Spool{FS: env.TempFS, Dir: env.TempDir},
 		Seed: env.Seed, Stats: &env.Stats.Fetches, Logger: l.logger,
 	}
+	l.wireJobs()
 	l.fitTracksPlaced()
 	l.loadDirectory(header)
 	l.watchStaleness(&header)
@@ -164,7 +169,7 @@ func (l *Leader) start() error {
 	if err := l.migrate(); err != nil {
 		return err
 	}
-	if err := l.loadReviews(); err != nil {
+	if err := l.Reviews.Load(l.env.Era(l.ID()), l.suspectLoss); err != nil {
 		return err
 	}
 	close(l.running)
@@ -174,12 +179,12 @@ func (l *Leader) start() error {
 	l.spawn(l.foldRepos)
 	l.spawn(l.reprieveDamaged)
 	l.spawn(l.hideBanned)
-	l.spawn(l.endVoidTakedowns)
+	l.spawn(l.Reviews.EndVoidTakedowns)
 	l.spawn(l.watchSeed)
 	l.spawn(l.announceHosts)
 	l.spawn(l.tendHiddenHosts)
 	for _, relay := range l.env.Hosts.Relays() {
-		l.spawn(func() error { return l.reviewRelay(relay) })
+		l.spawn(func() error { return l.Reviews.Run(relay) })
 	}
 	// Hosts are owned first: a place in a new stream waits for all owners to order a sweep.
 	l.spawn(func() error { return l.env.Hosts.Lead(l.ctx, int(l.shard), hostPort{l}) })
@@ -244,10 +249,7 @@ func (l *Leader) housekeep() error {
 		l.log.FlushHeader()
 		err := l.apps.Tend()
 		if err == nil {
-			err = l.tendLog()
-		}
-		if err == nil {
-			err = l.finishErasures()
+			err = l.Retention.Tend()
 		}
 		if err == nil {
 			erasing.Do(func() { err = errors.Join(l.apps.EraseLogs(), l.endSeals()) })

@@ -49,7 +49,7 @@ func TestEntriesThatAFastClockHasDatedAreTrimmedBySize(t *testing.T) {
 		s.env.Limits.Bytes, s.env.Limits.Least = 1, 2*time.Minute
 		s.hearDate(0)
 		s.lead(func(l *Leader) {
-			require.NoError(t, l.UpdateConsumers(t.Context(), func(u changelog.Update, _ *changelog.Consumers) error {
+			require.NoError(t, l.Retention.UpdateConsumers(t.Context(), func(u changelog.Update, _ *changelog.Consumers) error {
 				changelog.Tick(&u.Header.Changes, u.Now.Add(96*time.Hour))
 				return nil
 			}))
@@ -57,27 +57,5 @@ func TestEntriesThatAFastClockHasDatedAreTrimmedBySize(t *testing.T) {
 		start := s.logSomething()
 		s.lead(func(*Leader) { time.Sleep(s.env.Limits.Least) })
 		require.Greater(t, s.changeLog().Start, start)
-	})
-}
-
-func TestNoEntryExpiresOnOneReadingOfTheDate(t *testing.T) {
-	const off = 96 * time.Hour
-	limits, began := LogLimits{Age: 72 * time.Hour, Least: 10 * time.Minute}, time.Unix(2e9, 0)
-	t.Run("the witnesses jump with this machine", func(t *testing.T) {
-		var age logAge
-		for minute := range time.Duration(60) {
-			now := logSighting{at: began.Add(minute * time.Minute), head: changelog.PositionAt(began)}
-			if now.date = now.at; minute >= 20 && minute < 29 {
-				now.date = now.at.Add(off)
-			}
-			require.LessOrEqual(t, age.retention(limits, now).Young, now.head)
-		}
-	})
-	t.Run("a slow clock has dated the entry", func(t *testing.T) {
-		var age logAge
-		for minute := range time.Duration(20) {
-			at, head := began.Add(minute*time.Minute), changelog.PositionAt(began.Add(-off))
-			require.Equal(t, minute < 10, age.retention(limits, logSighting{at, at, head}).Young <= head)
-		}
 	})
 }

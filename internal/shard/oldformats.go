@@ -9,6 +9,6 @@ const oldTheftRate = 50
 
 // findOldThefts is for format 3 and earlier, which saw no operation nullified or removed.
 func (l *Leader) findOldThefts() error {
-	_, err := l.stepEach(oldTheftRate, (*actor.Repo).MayHoldATheft, (*actor.Repo).NeedKey)
+	_, err := l.visits.StepEach(oldTheftRate, (*actor.Repo).MayHoldATheft, (*actor.Repo).NeedKey)
 	return err
 }

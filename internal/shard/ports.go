@@ -5,6 +5,9 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/shard/change"
+	"github.com/larkfeed/atmirror/internal/shard/retention"
+	"github.com/larkfeed/atmirror/internal/shard/review"
+	"github.com/larkfeed/atmirror/internal/shard/visit"
 )
 
 // port is the leader as its jobs and its apps' builds see it.
@@ -28,3 +31,25 @@ func (p port) Park(r *actor.Repo, err error) { p.l.park(r, err) }
 func (p port) ReportDamage(did string, err error) { p.l.reportDamage(did, err) }
 
 func (p port) Replay(did string) (problem string) { return p.l.replayOne(did) }
+
+// queues is the leader as its background jobs see it.
+type queues struct{ port }
+
+func (q queues) World() actor.World { return q.l.world() }
+
+func (q queues) Each(ctx context.Context, dids []string, step func(int, *actor.Repo)) error {
+	return q.l.each(ctx, dids, func(i int, r *repo) { step(i, &r.Repo) })
+}
+
+func (l *Leader) wireJobs() {
+	env := l.env
+	l.visits = &visit.Shard{Queues: queues{port{l}}, Ctx: l.ctx, Log: l.log, View: l.view, Sched: env.Sched, Shards: env.Shards}
+	l.Reviews = &review.Reviewer{Shard: l.visits, Relays: env.Hosts, Asker: l.jobs}
+	l.Retention = &retention.Keeper{Config: retention.Config{
+		Shard: l.visits, Apps: l.apps, Consumers: l.consumers, Limits: env.Limits, Wall: &env.Wall, FinishDrop: env.FinishDrop,
+		IsBusy: l.isBusy, EraseLabels: l.eraseLabels,
+		EndErasures: func(dids []string, count uint32) error {
+			return l.each(l.ctx, dids, func(_ int, r *repo) { r.endErasure(count) })
+		},
+	}}
+}

@@ -98,7 +98,7 @@ func (l *Leader) DropRevived(p *Present) {
 	for _, c := range consumers {
 		// A drop that the copy has caught halfway would be finished in all shards, whoever has the name now.
 		if p.Consumers[c.Name] != specDigest(c) || c.Dropped != 0 {
-			l.fail(l.UpdateConsumers(l.ctx, func(u changelog.Update, cs *changelog.Consumers) error { return cs.Forget(u, l.view, c.Name) }))
+			l.fail(l.Retention.UpdateConsumers(l.ctx, func(u changelog.Update, cs *changelog.Consumers) error { return cs.Forget(u, l.view, c.Name) }))
 		}
 	}
 }

@@ -23,11 +23,11 @@ func (l *Leader) Relayed(ctx context.Context, relay string, rows []hosts.Listed,
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	active := l.activeSince(relay, gaps)
+	active := l.Reviews.ActiveSince(relay, gaps)
 	return l.bulkEvents(ctx, sched.List, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
 		w, row, hasSay := l.world(), rows[i], l.jobs.HasSay(relay, &r.State)
 		if row.Active && !row.Redirected {
-			active.mark(r.ID)
+			active.Mark(r.ID)
 			if r.Vouched(w); !covers && hasSay {
 				r.Cleared(w, relay)
 			}

@@ -15,12 +15,12 @@ import (
 
 // A review that missed a load which was still in the log would clear the debt for it.
 func TestAScanIsPacedAndSeesWhatIsStillInTheLog(t *testing.T) {
-	const repos = 4 * scanPage
+	const repos, statesPerSecond = 4 * 256, 100_000
 	withNamedHost(t, repos, func(t *testing.T, l *Leader, _ func() *sync.Map) {
 		_, err := l.call(verifytest.DID(repos), func(r *repo) { r.Vouched(l.world()) })
 		require.NoError(t, err)
 		seen, began := map[string]bool{}, time.Time{}
-		done, err := l.scan("", func(did string, _ *actor.State) {
+		done, err := l.visits.Scan("", func(did string, _ *actor.State) {
 			if seen[did] = true; began.IsZero() {
 				began = time.Now()
 				s, err := l.view.State(verifytest.DID(repos))

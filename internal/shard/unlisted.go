@@ -71,7 +71,7 @@ func (l *Leader) searchUnlisted() error {
 func (l *Leader) unlisted(resting map[string]time.Time, recovered map[string]int64) (dids, again []string, err error) {
 	free := max(freeProbes/l.env.Shards, probesPerFind)
 	byHost := map[string]*probes{}
-	_, err = l.scan("", func(did string, s *actor.State) {
+	_, err = l.visits.Scan("", func(did string, s *actor.State) {
 		if s.Unconfirmed() {
 			l.foundHost(s.Host, false)
 		}

@@ -56,7 +56,7 @@ func (l *Leader) vet(did string, state *actor.State) error {
 	_, _ = l.call(did, (*repo).Vetted)
 	for relay, before := range gaps {
 		if _, unheard := failed.Load(relay); unheard || l.env.Hosts.Relay(relay).Gaps != before {
-			l.oweReviews([]string{relay})
+			l.Reviews.Owe([]string{relay})
 		}
 	}
 	_, err := l.call(did, func(r *repo) {

@@ -123,7 +123,7 @@ func (l *Leader) work(did string, j job, turn *hosts.Turn) {
 		outcome := j.Do()
 		_, err = l.call(did, func(r *repo) {
 			outcome(&r.Repo)
-			l.oweReviews(j.Unheard()) // Also before the load, in case the lead ends with it.
+			l.Reviews.Owe(j.Unheard()) // Also before the load, in case the lead ends with it.
 			r.heedBans()
 			r.Settle(l.world())
 			more = j.Plan(&r.Repo)
@@ -133,7 +133,7 @@ func (l *Leader) work(did string, j job, turn *hosts.Turn) {
 	var wanted bool
 	t, err := l.call(did, func(r *repo) {
 		if r.Loaded() {
-			l.oweReviews(j.Unheard())
+			l.Reviews.Owe(j.Unheard())
 		}
 		r.EndFetch()
 		r.job = job{}

@@ -1,4 +1,4 @@
-package shard
+package review
 
 import (
 	"slices"
@@ -26,18 +26,18 @@ func keepDropped(stored, followed map[string]store.Review) {
 	}
 }
 
-// endVoidTakedowns runs for as long as the shard is led.
-func (l *Leader) endVoidTakedowns() error {
-	known := l.env.Hosts
-	for isHost := map[string]bool{}; syncx.Sleep(l.ctx, time.Second); {
+// EndVoidTakedowns runs for as long as the shard is led.
+func (v *Reviewer) EndVoidTakedowns() error {
+	known := v.Relays
+	for isHost := map[string]bool{}; syncx.Sleep(v.Ctx, time.Second); {
 		for _, source := range known.Relays() {
 			if !isHost[source] && (known.KnownHost(source) || known.CallsItselfHost(source)) {
 				isHost[source] = true
-				l.updateReview(droppedRelays, func(r *store.Review) { *r = store.Review{Running: true} })
+				v.update(droppedRelays, func(r *store.Review) { *r = store.Review{Running: true} })
 			}
 		}
-		if review := l.updateReview(droppedRelays, func(*store.Review) {}); review.Running {
-			if err := l.doubtVoidTakedowns(review.After); err != nil {
+		if review := v.update(droppedRelays, func(*store.Review) {}); review.Running {
+			if err := v.doubtVoidTakedowns(review.After); err != nil {
 				return err
 			}
 		}
@@ -45,25 +45,25 @@ func (l *Leader) endVoidTakedowns() error {
 	return nil
 }
 
-func (l *Leader) doubtVoidTakedowns(after string) error {
+func (v *Reviewer) doubtVoidTakedowns(after string) error {
 	isVoid := func(r *actor.Repo) bool {
 		return r.HasVoidTakedown(func(source string) bool {
-			return slices.Contains(l.env.Hosts.Relays(), source) && l.jobs.HasSay(source, &r.State)
+			return slices.Contains(v.Relays.Relays(), source) && v.Asker.HasSay(source, &r.State)
 		})
 	}
-	done, err := l.visitSlowly(after, reviewRate, isVoid, func(did string) (bool, error) {
-		_, err := l.call(did, func(r *repo) {
-			if isVoid(&r.Repo) {
+	done, err := v.Slowly(after, reviewRate, isVoid, func(did string) (bool, error) {
+		err := v.Call(did, func(r *actor.Repo) {
+			if isVoid(r) {
 				r.DoubtTakedowns()
 			}
 		})
 		if err == nil {
-			l.updateReview(droppedRelays, func(r *store.Review) { r.After = did })
+			v.update(droppedRelays, func(r *store.Review) { r.After = did })
 		}
 		return true, err
 	})
 	if done {
-		l.updateReview(droppedRelays, func(r *store.Review) { *r = store.Review{} })
+		v.update(droppedRelays, func(r *store.Review) { *r = store.Review{} })
 	}
 	return err
 }

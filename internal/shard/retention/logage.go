@@ -1,4 +1,4 @@
-package shard
+package retention
 
 import (
 	"time"
@@ -32,7 +32,7 @@ func (a *logAge) note(now logSighting, ago time.Duration) logSighting {
 }
 
 // retention lets an entry expire only if it was in the log at an earlier sighting, and is too old by the dates of both.
-func (a *logAge) retention(limits LogLimits, now logSighting) changelog.Retention {
+func (a *logAge) retention(limits Limits, now logSighting) changelog.Retention {
 	then := a.note(now, min(limits.Least, limits.Age))
 	expiredBy := func(s logSighting) uint64 { return changelog.PositionAt(s.date.Add(now.at.Sub(s.at)).Add(-limits.Age)) }
 	keep := changelog.Retention{Age: limits.Age, Least: limits.Least, Young: min(then.head, expiredBy(then), expiredBy(now)) + 1}

@@ -1,14 +1,15 @@
-package shard
+package review
 
 import "sync"
 
-// repoSet takes one bit for each repo ID.
-type repoSet struct {
+// RepoSet takes one bit for each repo ID.
+type RepoSet struct {
 	mu   sync.Mutex
 	bits []uint64
 }
 
-func (p *repoSet) mark(repo uint32) {
+// Mark adds a repo.
+func (p *RepoSet) Mark(repo uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for int(repo/64) >= len(p.bits) {
@@ -18,7 +19,7 @@ func (p *repoSet) mark(repo uint32) {
 }
 
 // take reports whether a repo was marked, and clears the mark.
-func (p *repoSet) take(repo uint32) bool {
+func (p *RepoSet) take(repo uint32) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	word, bit := int(repo/64), uint64(1)<<(repo%64)

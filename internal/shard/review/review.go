@@ -1,14 +1,18 @@
-package shard
+// Package review finds the takedowns that relays have made or lifted without their streams' saying so.
+package review
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
+	"github.com/larkfeed/atmirror/internal/shard/visit"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/version"
@@ -27,41 +31,52 @@ const (
 	listPatience = 10 * time.Second
 )
 
-// reviews ask each relay whose listing does not show its takedowns about every loaded repo. Each relay has its
+// Reviewer asks each relay whose listing does not show its takedowns about every loaded repo. Each relay has its
 // own. One is owed when the relay is added, after a gap, and after it has failed to answer before an account was shown.
-type reviews struct {
+type Reviewer struct {
+	*visit.Shard
+	Relays resync.Relays
+	Asker  Asker
+
 	mu    sync.Mutex
 	state store.Reviews
 	// active has the repos that each relay has listed as active since its review began. They need no question.
-	active map[string]*repoSet
+	active map[string]*RepoSet
 }
 
-// activeSince returns the set that is to take the rows which a relay gave once it had had so many gaps.
-func (l *Leader) activeSince(relay string, gaps uint64) *repoSet {
-	l.reviews.mu.Lock()
-	defer l.reviews.mu.Unlock()
-	r := l.reviews.state.ByRelay[relay]
+// Asker knows which relays have a say over an account, and asks them. See resync.Shard.
+type Asker interface {
+	HasSay(source string, s *actor.State) bool
+	AskRelay(ctx context.Context, relay, did string, s *actor.State, class actor.Class) (actor.Claim, error)
+}
+
+// ActiveSince returns the set that is to take the rows which a relay gave once it had had so many gaps.
+func (v *Reviewer) ActiveSince(relay string, gaps uint64) *RepoSet {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	r := v.state.ByRelay[relay]
 	if !r.Running || gaps+1 < r.Gaps {
-		return new(repoSet)
+		return new(RepoSet)
 	}
-	if l.reviews.active[relay] == nil {
-		l.reviews.active[relay] = new(repoSet)
+	if v.active[relay] == nil {
+		v.active[relay] = new(RepoSet)
 	}
-	return l.reviews.active[relay]
+	return v.active[relay]
 }
 
-func (l *Leader) loadReviews() error {
-	stored, err := l.view.Reviews()
+// Load comes first. It calls suspectLoss if the shard may lack takedowns that a relay's owner has read.
+func (v *Reviewer) Load(era changelog.Era, suspectLoss func()) error {
+	stored, err := v.View.Reviews()
 	if err != nil {
 		return err
 	}
 	var empty bool
-	l.log.Locked(func(h *store.Header) { empty = h.LastRepo == 0 })
-	state := store.Reviews{ByRelay: map[string]store.Review{}, Era: int64(l.env.Era(l.ID()).Number()) + 1}
+	v.Log.Locked(func(h *store.Header) { empty = h.LastRepo == 0 })
+	state := store.Reviews{ByRelay: map[string]store.Review{}, Era: int64(era.Number()) + 1}
 	// A relay's owner may have its list as read although this shard lacks the takedowns in it: a backup
 	// copies one shard after another, and those of a relay that was left out for a while have been lifted.
 	stale := stored.Era != state.Era
-	for _, relay := range l.env.Hosts.Relays() {
+	for _, relay := range v.Relays.Relays() {
 		review, followed := stored.ByRelay[relay]
 		if empty && stored.Era == 0 {
 			review.Gaps = 1 // All that the shard loads will have been vetted.
@@ -69,19 +84,19 @@ func (l *Leader) loadReviews() error {
 		state.ByRelay[relay], stale = review, stale || !followed
 	}
 	if stale && !empty {
-		l.suspectLoss()
+		suspectLoss()
 	}
 	keepDropped(stored.ByRelay, state.ByRelay)
-	l.reviews.mu.Lock()
-	defer l.reviews.mu.Unlock()
-	l.reviews.state, l.reviews.active = state, map[string]*repoSet{}
-	l.saveReviews()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.state, v.active = state, map[string]*RepoSet{}
+	v.saveLocked()
 	return nil
 }
 
-func (l *Leader) saveReviews() {
-	w, state := l.shard.NewWrites(), l.reviews.state
-	if l.log.Version() < version.Seventh {
+func (v *Reviewer) saveLocked() {
+	w, state := v.View.Shard.NewWrites(), v.state
+	if v.Log.Version() < version.Seventh {
 		state.ByRelay = maps.Clone(state.ByRelay)
 		for relay, r := range state.ByRelay {
 			r.Unheard = false
@@ -89,36 +104,37 @@ func (l *Leader) saveReviews() {
 		}
 	}
 	w.PutReviews(state)
-	_, _ = l.log.Write(w) // It fails only once the leader has stopped.
+	_, _ = v.Log.Write(w) // It fails only once the leader has stopped.
 }
 
-// updateReview appends the changed state to the log, and returns it.
-func (l *Leader) updateReview(relay string, fn func(*store.Review)) store.Review {
-	l.reviews.mu.Lock()
-	defer l.reviews.mu.Unlock()
-	all := l.reviews.state.ByRelay
+// update appends the changed state to the log, and returns it.
+func (v *Reviewer) update(relay string, fn func(*store.Review)) store.Review {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	all := v.state.ByRelay
 	r := all[relay]
 	if fn(&r); r != all[relay] {
 		if !r.Running || r.Gaps != all[relay].Gaps {
-			delete(l.reviews.active, relay)
+			delete(v.active, relay)
 		}
 		all[relay] = r
-		l.saveReviews()
+		v.saveLocked()
 	}
 	return r
 }
 
-func (l *Leader) oweReviews(relays []string) {
+// Owe has some relays reviewed.
+func (v *Reviewer) Owe(relays []string) {
 	for _, relay := range relays {
-		l.updateReview(relay, func(r *store.Review) { r.Owed = true })
+		v.update(relay, func(r *store.Review) { r.Owed = true })
 	}
 }
 
 // LacksTakedowns reports whether the shard has yet to ask all that some relay has failed to answer.
-func (l *Leader) LacksTakedowns() bool {
-	l.reviews.mu.Lock()
-	defer l.reviews.mu.Unlock()
-	for _, r := range l.reviews.state.ByRelay {
+func (v *Reviewer) LacksTakedowns() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, r := range v.state.ByRelay {
 		if r.Unheard {
 			return true
 		}
@@ -126,14 +142,14 @@ func (l *Leader) LacksTakedowns() bool {
 	return false
 }
 
-// reviewRelay runs for as long as the shard is led.
-func (l *Leader) reviewRelay(name string) error {
+// Run runs for as long as the shard is led.
+func (v *Reviewer) Run(name string) error {
 	var stoppedAt string // by failures
 	var owedAt time.Time
-	routineAt := l.nextRoutineReview()
-	for wait, onward := time.Second, false; syncx.Sleep(l.ctx, wait); {
-		relay := l.env.Hosts.Relay(name)
-		state := l.updateReview(name, func(r *store.Review) {
+	routineAt := v.nextRoutineReview()
+	for wait, onward := time.Second, false; syncx.Sleep(v.Ctx, wait); {
+		relay := v.Relays.Relay(name)
+		state := v.update(name, func(r *store.Review) {
 			due := r.Owed || r.Gaps != relay.Gaps+1 || relay.Failing && !r.Running && time.Now().After(routineAt)
 			if relay.Covered() {
 				*r = store.Review{Gaps: relay.Gaps + 1}
@@ -152,7 +168,7 @@ func (l *Leader) reviewRelay(name string) error {
 		if onward = !onward && stoppedAt != "" && stoppedAt != passEnded; onward {
 			from = stoppedAt
 		}
-		reached, failed, mute, err := l.reviewAfter(name, from, onward, l.activeSince(name, state.Gaps))
+		reached, failed, mute, err := v.reviewAfter(name, from, onward, v.ActiveSince(name, state.Gaps))
 		if err != nil {
 			return err
 		}
@@ -163,11 +179,11 @@ func (l *Leader) reviewRelay(name string) error {
 		longest := actor.RetryCap
 		if mute {
 			longest = muteRest
-			l.updateReview(name, func(r *store.Review) { r.Unheard = true })
+			v.update(name, func(r *store.Review) { r.Unheard = true })
 		}
 		if wait = max(min(2*wait, longest), time.Since(began)); !failed {
-			wait, stoppedAt, routineAt = time.Second, "", l.nextRoutineReview()
-			l.updateReview(name, func(r *store.Review) { r.Running, r.After, r.Unheard = false, "", r.Unheard && r.Owed })
+			wait, stoppedAt, routineAt = time.Second, "", v.nextRoutineReview()
+			v.update(name, func(r *store.Review) { r.Running, r.After, r.Unheard = false, "", r.Unheard && r.Owed })
 		}
 	}
 	return nil
@@ -175,10 +191,10 @@ func (l *Leader) reviewRelay(name string) error {
 
 // nextRoutineReview is when to look for a takedown that a stream has skipped with no sign. The dates are
 // fixed, so that changes of leader do not put it off.
-func (l *Leader) nextRoutineReview() time.Time {
+func (v *Reviewer) nextRoutineReview() time.Time {
 	var period time.Duration
-	l.log.Locked(func(h *store.Header) {
-		period = time.Duration(h.LastRepo) * time.Duration(l.env.Shards) * reviewRestEach
+	v.Log.Locked(func(h *store.Header) {
+		period = time.Duration(h.LastRepo) * time.Duration(v.Shards) * reviewRestEach
 	})
 	return time.Now().Add(leastReviewRest).Truncate(period).Add(period)
 }
@@ -188,26 +204,26 @@ const passEnded = "\xff"
 
 // reviewAfter carries on from a place. The stored one passes no repo that the relay has failed on.
 // The relay is mute if it was asked, and failed every time.
-func (l *Leader) reviewAfter(relay, after string, failedBefore bool, active *repoSet) (reached string, failed, mute bool, err error) {
+func (v *Reviewer) reviewAfter(relay, after string, failedBefore bool, active *RepoSet) (reached string, failed, mute bool, err error) {
 	var state actor.State
 	failed, running, replied := failedBefore, 0, false
 	unknown := func(r *actor.Repo) bool { return r.RelaysMatter() && !active.take(r.ID) }
-	done, err := l.visitSlowly(after, reviewRate, unknown, func(did string) (more bool, err error) {
-		if state, err = l.view.State(did); err != nil {
+	done, err := v.Slowly(after, reviewRate, unknown, func(did string) (more bool, err error) {
+		if state, err = v.View.State(did); err != nil {
 			return false, err
 		}
-		claim, failure := l.jobs.AskRelay(l.ctx, relay, did, &state, actor.Backfill)
+		claim, failure := v.Asker.AskRelay(v.Ctx, relay, did, &state, actor.Backfill)
 		if failure == nil {
-			_, err = l.call(did, func(r *repo) { r.Relayed(l.world(), claim) })
+			err = v.Call(did, func(r *actor.Repo) { r.Relayed(v.World(), claim) })
 		}
 		if reached, running = did, running+1; resync.Heard(failure) {
 			running, replied = 0, true
 		} else if errors.Is(failure, hosts.ErrNoMethod) { // There is nothing to wait for.
 			replied = true
-			l.updateReview(relay, func(r *store.Review) { r.Unheard = false })
+			v.update(relay, func(r *store.Review) { r.Unheard = false })
 		}
 		if failed = failed || running > 0 || err != nil; !failed {
-			l.updateReview(relay, func(r *store.Review) { r.After = did })
+			v.update(relay, func(r *store.Review) { r.After = did })
 		}
 		return running < reviewFailures, err
 	})

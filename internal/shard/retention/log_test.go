@@ -1,4 +1,4 @@
-package shard
+package retention
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/shard/visit"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -31,7 +32,7 @@ func TestAnAckSucceedsOnlyIfItCommits(t *testing.T) {
 	for commits, want := range map[bool]error{true: nil, false: entry.ErrStopped} {
 		ctx, end := context.WithCancel(t.Context())
 		defer end()
-		l := &Leader{log: entry.NewLog(ctx, entry.Config{Lead: fickleLead{commits: commits, end: end}, Spacing: new(entry.Spacing)}, store.Header{})}
-		require.ErrorIs(t, l.UpdateConsumers(t.Context(), func(changelog.Update, *changelog.Consumers) error { return nil }), want)
+		k := &Keeper{Config: Config{Shard: &visit.Shard{Log: entry.NewLog(ctx, entry.Config{Lead: fickleLead{commits: commits, end: end}, Spacing: new(entry.Spacing)}, store.Header{})}}}
+		require.ErrorIs(t, k.UpdateConsumers(t.Context(), func(changelog.Update, *changelog.Consumers) error { return nil }), want)
 	}
 }
