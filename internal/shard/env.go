@@ -39,6 +39,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/hoststream"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/sched"
+	"github.com/larkfeed/atmirror/internal/shard/discovery"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
 	"github.com/larkfeed/atmirror/internal/shard/retention"
@@ -97,7 +98,7 @@ type Env struct {
 
 	lookups    lookupBudget
 	replaced   replacedBudget
-	listed     listedHosts
+	listed     discovery.Listings
 	committed  committedHosts
 	awake      awakeClock
 	last       lastCommit // from any stream
@@ -110,12 +111,10 @@ type LogLimits = retention.Limits
 // Hosts makes the requests to hosts and relays. See hosts.Service.
 type Hosts interface {
 	resync.Relays
+	discovery.Hosts
 	Lead(ctx context.Context, id int, shard hosts.Shard) error
-	Found(shard int, host string, loaded bool)
-	SeedDownFor() time.Duration
 	Notify(shard int, host string, class hosts.Class)
 	Banned(host string) bool
-	Describe(ctx context.Context, names []string) (map[string]hosts.HostStatus, error)
 	Export(ctx context.Context, host, did string, since atp.Rev) (io.ReadCloser, error)
 	Suspect() <-chan struct{}
 }

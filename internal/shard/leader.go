@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/shard/change"
+	"github.com/larkfeed/atmirror/internal/shard/discovery"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
 	"github.com/larkfeed/atmirror/internal/shard/retention"
@@ -30,6 +31,7 @@ type Leader struct {
 	// These jobs reach the core only through visits.
 	Retention *retention.Keeper
 	Reviews   *review.Reviewer
+	search    *discovery.Search
 	visits    *visit.Shard
 
 	env     *Env
@@ -180,8 +182,8 @@ func (l *Leader) start() error {
 	l.spawn(l.reprieveDamaged)
 	l.spawn(l.hideBanned)
 	l.spawn(l.Reviews.EndVoidTakedowns)
-	l.spawn(l.watchSeed)
-	l.spawn(l.announceHosts)
+	l.spawn(l.search.WatchSeed)
+	l.spawn(l.search.AnnounceHosts)
 	l.spawn(l.tendHiddenHosts)
 	for _, relay := range l.env.Hosts.Relays() {
 		l.spawn(func() error { return l.Reviews.Run(relay) })
@@ -202,9 +204,9 @@ func (l *Leader) start() error {
 	l.spawn(l.fireTimers)
 	l.spawn(l.recallBehind)
 	if l.Chosen() {
-		l.spawn(l.narrow)
+		l.spawn(l.search.Narrow)
 	} else {
-		l.spawn(l.searchUnlisted)
+		l.spawn(l.search.Run)
 		l.spawn(l.tendKeyless)
 	}
 	return nil

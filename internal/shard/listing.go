@@ -19,7 +19,7 @@ func (l *Leader) Listed(ctx context.Context, host string, rows []hosts.Listed) (
 	claim := func(row hosts.Listed) actor.Claim {
 		return actor.Claim{Active: row.Active, Status: row.Status, Redirected: row.Redirected, Rev: row.Rev, Head: row.Head}
 	}
-	l.env.listed.of(host).read.Store(new(time.Now()))
+	l.env.listed.NoteRows(host)
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row hosts.Listed) bool {
 		repo, same := l.expected.match(row.DID, host, claim(row))
 		if same = same && host != l.env.Seed && !l.isBusy(row.DID); same {
@@ -44,7 +44,7 @@ func (l *Leader) Listed(ctx context.Context, host string, rows []hosts.Listed) (
 
 // ListingEnded has the host confirm each loaded repo that its listing has left out.
 func (l *Leader) ListingEnded(ctx context.Context, host string, end sweep.End) error {
-	l.env.listed.of(host).noteEnd(end.Outcome)
+	l.env.listed.NoteEnd(host, end.Outcome)
 	if end.Last == 0 {
 		return nil
 	}

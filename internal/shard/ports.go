@@ -5,6 +5,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/shard/change"
+	"github.com/larkfeed/atmirror/internal/shard/discovery"
 	"github.com/larkfeed/atmirror/internal/shard/retention"
 	"github.com/larkfeed/atmirror/internal/shard/review"
 	"github.com/larkfeed/atmirror/internal/shard/visit"
@@ -45,6 +46,7 @@ func (l *Leader) wireJobs() {
 	env := l.env
 	l.visits = &visit.Shard{Queues: queues{port{l}}, Ctx: l.ctx, Log: l.log, View: l.view, Sched: env.Sched, Shards: env.Shards}
 	l.Reviews = &review.Reviewer{Shard: l.visits, Relays: env.Hosts, Asker: l.jobs}
+	l.search = &discovery.Search{Shard: l.visits, Hosts: env.Hosts, Listings: &env.listed, Seed: env.Seed}
 	l.Retention = &retention.Keeper{Config: retention.Config{
 		Shard: l.visits, Apps: l.apps, Consumers: l.consumers, Limits: env.Limits, Wall: &env.Wall, FinishDrop: env.FinishDrop,
 		IsBusy: l.isBusy, EraseLabels: l.eraseLabels,

@@ -218,10 +218,10 @@ func (r *repo) afterSave() func() {
 		wake = 0
 	}
 	if r.Origin != actor.Unresolved && r.Host != "" && (r.Host != r.saved.Host || r.Origin != r.saved.Origin) {
-		l.foundHost(r.Host, false)
+		l.env.Hosts.Found(int(l.shard), r.Host, false)
 	}
 	if r.Loaded() && (r.Host != r.saved.Host || !r.saved.Loaded()) {
-		l.foundHost(r.Host, true)
+		l.env.Hosts.Found(int(l.shard), r.Host, true)
 	}
 	return func() {
 		for _, queue := range joined {

@@ -41,7 +41,7 @@ func TestANewLeaderSearchesNoSoonerThanTheLastHadPlanned(t *testing.T) {
 		time.Sleep(time.Minute) // Its own search has begun a rest of two hours.
 		l.log.Locked(func(h *store.Header) { h.SearchAt = h.SearchAt.Add(-time.Hour) })
 		require.NoError(t, l.ListingEnded(t.Context(), namedHost, sweep.End{}))
-		go func() { _ = l.searchUnlisted() }() // As a new leader does, an hour on.
+		go func() { _ = l.search.Run() }() // As a new leader does, an hour on.
 		time.Sleep(58 * time.Minute)
 		require.False(t, probed(t, l))
 		time.Sleep(2 * time.Minute)

@@ -77,7 +77,7 @@ func (l *Leader) fireTimers() error {
 				w := l.world()
 				w.StreamBehind = behind || l.env.streamBefore(r.Host, r.Hint) || l.env.Sightings.Awaited(r.Host)
 				if w.Chosen {
-					w.ListedUntil = w.Now.Add(l.env.listed.standsFor(r.Host))
+					w.ListedUntil = w.Now.Add(l.env.listed.StandsFor(r.Host))
 				}
 				r.wake(w)
 			})

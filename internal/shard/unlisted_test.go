@@ -23,6 +23,9 @@ import (
 
 const namedHost = "https://host.test"
 
+// The search's limits.
+const freeProbes, probeRest, firstSearchRest = 1024, time.Minute, 30 * time.Minute
+
 // announced notes the hosts that a node would have listed.
 type announced struct {
 	mute
@@ -155,7 +158,7 @@ func TestANewLeaderOfALargeShardSearchesWithoutAWholeRest(t *testing.T) {
 		time.Sleep(time.Minute) // Its own search has begun a rest of hours.
 		require.NoError(t, l.ListingEnded(t.Context(), namedHost, sweep.End{}))
 		l.log.Locked(func(h *store.Header) { h.SearchAt = 0 })
-		go func() { _ = l.searchUnlisted() }() // As a new leader does whose search is due.
+		go func() { _ = l.search.Run() }() // As a new leader does whose search is due.
 		time.Sleep(firstSearchRest + time.Minute)
 		require.True(t, probed(t, l))
 	})

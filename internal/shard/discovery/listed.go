@@ -1,4 +1,4 @@
-package shard
+package discovery
 
 import (
 	"sync"
@@ -16,8 +16,8 @@ const (
 	wholeListingLasts = 30 * time.Minute
 )
 
-// listedHosts is what a node's shards have seen of each host's listings.
-type listedHosts struct{ byHost sync.Map }
+// Listings is what a node's shards have seen of each host's listings.
+type Listings struct{ byHost sync.Map }
 
 // listedHost has when rows last came, and when a listing last ended.
 // Rows reach only the shards that they belong to, and an end reaches all that have named the host.
@@ -27,6 +27,12 @@ type listedHost struct {
 	failing     atomic.Bool  // the latest was not whole
 	recoveries  atomic.Int64 // whole listings that followed such a one
 }
+
+// NoteRows takes a page of a host's listing.
+func (h *Listings) NoteRows(host string) { h.of(host).read.Store(new(time.Now())) }
+
+// NoteEnd takes the end of one.
+func (h *Listings) NoteEnd(host string, outcome sweep.Outcome) { h.of(host).noteEnd(outcome) }
 
 func (h *listedHost) noteEnd(outcome sweep.Outcome) {
 	whole := outcome == sweep.Whole
@@ -41,32 +47,32 @@ func (h *listedHost) noteEnd(outcome sweep.Outcome) {
 	}
 }
 
-func (h *listedHosts) of(host string) *listedHost {
+func (h *Listings) of(host string) *listedHost {
 	return syncx.LoadOrNew[listedHost](&h.byHost, host)
 }
 
 // whole reports whether the host has listed some accounts, and claimed to have no more.
-func (h *listedHosts) whole(host string) bool {
+func (h *Listings) whole(host string) bool {
 	found, ok := h.byHost.Load(host)
 	return ok && found.(*listedHost).read.Load() != nil && found.(*listedHost).ended.Load() != nil
 }
 
 // exhausted reports whether only a question can find an account that the host has not listed so far.
-func (h *listedHosts) exhausted(host string) bool {
+func (h *Listings) exhausted(host string) bool {
 	found, ok := h.byHost.Load(host)
 	return ok && found.(*listedHost).exhausted.Load() || h.whole(host)
 }
 
 // recoveries counts how often the host's listing has come back.
-func (h *listedHosts) recoveries(host string) int64 {
+func (h *Listings) recoveries(host string) int64 {
 	if found, ok := h.byHost.Load(host); ok {
 		return found.(*listedHost).recoveries.Load()
 	}
 	return 0
 }
 
-// standsFor is how much longer the host's repos need no polls.
-func (h *listedHosts) standsFor(host string) time.Duration {
+// StandsFor is how much longer the host's repos need no polls.
+func (h *Listings) StandsFor(host string) time.Duration {
 	if !h.whole(host) {
 		return 0
 	}
@@ -74,10 +80,9 @@ func (h *listedHosts) standsFor(host string) time.Duration {
 	return min(listingLasts-time.Since(*l.read.Load()), wholeListingLasts-time.Since(*l.ended.Load()))
 }
 
-// foundHost tells a host's owner that a repo of this shard names it.
-func (l *Leader) foundHost(host string, loaded bool) { l.env.Hosts.Found(int(l.shard), host, loaded) }
+// AnnounceHosts makes up for what the last leader had no time to tell their owners.
+func (se *Search) AnnounceHosts() error { return se.View.Hosts(se.foundHost) }
 
-// announceHosts makes up for what the last leader had no time to tell.
-func (l *Leader) announceHosts() error {
-	return l.view.Hosts(l.foundHost)
+func (se *Search) foundHost(host string, loaded bool) {
+	se.Hosts.Found(int(se.View.Shard), host, loaded)
 }

@@ -1,4 +1,4 @@
-package shard
+package discovery
 
 import (
 	"time"
@@ -16,18 +16,18 @@ const (
 	unseedAtOnce = 4000 // in the whole cluster
 )
 
-// watchSeed runs for as long as the shard is led.
-func (l *Leader) watchSeed() error {
-	for l.env.Seed != "" && syncx.Sleep(l.ctx, unseedEvery) {
-		if l.env.Hosts.SeedDownFor() < seedPatience {
+// WatchSeed runs for as long as the shard is led.
+func (se *Search) WatchSeed() error {
+	for se.Seed != "" && syncx.Sleep(se.Ctx, unseedEvery) {
+		if se.Hosts.SeedDownFor() < seedPatience {
 			continue
 		}
 		for _, class := range []actor.Class{actor.Repair, actor.Hot, actor.Busy, actor.Backfill} {
-			dids, err := l.view.Wanted(store.Queue{Host: store.SeedHost, Class: class}, "", max(1, unseedAtOnce/l.env.Shards))
+			dids, err := se.View.Wanted(store.Queue{Host: store.SeedHost, Class: class}, "", max(1, unseedAtOnce/se.Shards))
 			if err == nil {
-				err = l.each(l.ctx, dids, func(_ int, r *repo) {
+				err = se.Each(se.Ctx, dids, func(_ int, r *actor.Repo) {
 					if r.Seeded && !r.Fetching {
-						r.Unseed(l.world())
+						r.Unseed(se.World())
 					}
 				})
 			}

@@ -1,4 +1,5 @@
-package shard
+// Package discovery has a leader's jobs that settle which repos the mirror is to load, and from where.
+package discovery
 
 import (
 	"context"
@@ -6,6 +7,8 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/hosts"
+	"github.com/larkfeed/atmirror/internal/shard/visit"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -27,6 +30,22 @@ const (
 	firstSearchRest = wholeListingLasts
 )
 
+// Hosts is what the hosts' owners are told and asked. See hosts.Service.
+type Hosts interface {
+	Found(shard int, host string, loaded bool)
+	SeedDownFor() time.Duration
+	Describe(ctx context.Context, names []string) (map[string]hosts.HostStatus, error)
+}
+
+// Search lasts for one lead.
+type Search struct {
+	*visit.Shard
+	Hosts    Hosts
+	Listings *Listings
+	// Seed is the host name of the mirror that first fetches go to, or "".
+	Seed string
+}
+
 // probes is how the search stands for one host in one shard.
 type probes struct {
 	found, vain int
@@ -36,29 +55,29 @@ type probes struct {
 	again       int
 }
 
-// searchUnlisted runs for as long as the shard is led.
-func (l *Leader) searchUnlisted() error {
+// Run looks for unlisted repos for as long as the shard is led.
+func (se *Search) Run() error {
 	recovered := map[string]int64{}
 	rest := func(h *store.Header) time.Duration { return searchRest + time.Duration(h.LastRepo)*searchRestEach }
 	var at actor.Time
-	l.log.Locked(func(h *store.Header) { at = max(h.SearchAt, l.clock.now().Add(min(rest(h), firstSearchRest))) })
-	for resting := map[string]time.Time{}; syncx.Sleep(l.ctx, at.Std().Sub(l.clock.now().Std())); {
-		dids, again, err := l.unlisted(resting, recovered)
+	se.Log.Locked(func(h *store.Header) { at = max(h.SearchAt, se.World().Now.Add(min(rest(h), firstSearchRest))) })
+	for resting := map[string]time.Time{}; syncx.Sleep(se.Ctx, at.Std().Sub(se.World().Now.Std())); {
+		dids, again, err := se.unlisted(resting, recovered)
 		if err != nil {
 			return err
 		}
 		for some := range slices.Chunk(again, 1000) {
-			if err := l.each(l.ctx, some, func(_ int, r *repo) { r.ForgetProbe() }); err != nil {
+			if err := se.Each(se.Ctx, some, func(_ int, r *actor.Repo) { r.ForgetProbe() }); err != nil {
 				return err
 			}
 		}
 		for some := range slices.Chunk(dids, 1000) {
-			if err := l.each(l.ctx, some, func(_ int, r *repo) { r.Probe() }); err != nil {
+			if err := se.Each(se.Ctx, some, func(_ int, r *actor.Repo) { r.Probe() }); err != nil {
 				return err
 			}
 		}
-		l.log.Locked(func(h *store.Header) { // It goes out with the next entry.
-			at = l.clock.now().Add(rest(h))
+		se.Log.Locked(func(h *store.Header) { // It goes out with the next entry.
+			at = se.World().Now.Add(rest(h))
 			h.SearchAt = at
 		})
 	}
@@ -68,16 +87,16 @@ func (l *Leader) searchUnlisted() error {
 // unlisted returns the DIDs that their hosts are to be asked about next. resting has, for
 // each host, since when it has had no probes left.
 // again has those whose probes may have met an outage that has ended since the last search, as recovered tells.
-func (l *Leader) unlisted(resting map[string]time.Time, recovered map[string]int64) (dids, again []string, err error) {
-	free := max(freeProbes/l.env.Shards, probesPerFind)
+func (se *Search) unlisted(resting map[string]time.Time, recovered map[string]int64) (dids, again []string, err error) {
+	free := max(freeProbes/se.Shards, probesPerFind)
 	byHost := map[string]*probes{}
-	_, err = l.visits.Scan("", func(did string, s *actor.State) {
+	_, err = se.Scan("", func(did string, s *actor.State) {
 		if s.Unconfirmed() {
-			l.foundHost(s.Host, false)
+			se.foundHost(s.Host, false)
 		}
-		if s.Probed || s.Unconfirmed() && l.env.listed.exhausted(s.Host) {
+		if s.Probed || s.Unconfirmed() && se.Listings.exhausted(s.Host) {
 			if byHost[s.Host] == nil {
-				byHost[s.Host] = &probes{recoveries: l.env.listed.recoveries(s.Host)}
+				byHost[s.Host] = &probes{recoveries: se.Listings.recoveries(s.Host)}
 			}
 			switch p := byHost[s.Host]; {
 			case s.Probed && s.Known:
@@ -91,13 +110,13 @@ func (l *Leader) unlisted(resting map[string]time.Time, recovered map[string]int
 			}
 		}
 	}, func() (bool, error) { return true, nil })
-	loading := l.loadingHosts(byHost)
+	loading := se.loadingHosts(byHost)
 	for host, p := range byHost {
 		if p.recoveries > 0 {
 			recovered[host] = p.recoveries
 		}
 		// The accounts that the host lists get its allowance first, in every shard.
-		if tallies, err := l.view.Tallies(host); err != nil {
+		if tallies, err := se.View.Tallies(host); err != nil {
 			return nil, nil, err
 		} else if tallies[store.Waiting] > 0 || loading[host] {
 			continue
@@ -118,16 +137,16 @@ func (l *Leader) unlisted(resting map[string]time.Time, recovered map[string]int
 
 // loadingHosts returns those of the hosts with DIDs to ask about whose allowance the cluster's backfill is using.
 // A host whose owner does not answer is left to this shard's own tally.
-func (l *Leader) loadingHosts(byHost map[string]*probes) map[string]bool {
+func (se *Search) loadingHosts(byHost map[string]*probes) map[string]bool {
 	var names []string
 	for host, p := range byHost {
 		if len(p.next) > 0 {
 			names = append(names, host)
 		}
 	}
-	ctx, cancel := context.WithTimeout(l.ctx, searchRest)
+	ctx, cancel := context.WithTimeout(se.Ctx, searchRest)
 	defer cancel()
-	statuses, _ := l.env.Hosts.Describe(ctx, names)
+	statuses, _ := se.Hosts.Describe(ctx, names)
 	loading := map[string]bool{}
 	for host, status := range statuses {
 		loading[host] = status.FinishSeconds > 0

@@ -1,4 +1,4 @@
-package shard
+package discovery
 
 import (
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -8,16 +8,16 @@ import (
 // narrowRate is how many repos a second the whole cluster takes through a narrowing.
 const narrowRate = 20_000
 
-// narrow goes through the shard once after it has come to hold only chosen repos. It gives each of those
+// Narrow goes through the shard once after it has come to hold only chosen repos. It gives each of those
 // its polls, and drops the others' requests without waiting for their turn at a host, which may never come.
-func (l *Leader) narrow() error {
+func (se *Search) Narrow() error {
 	var done bool
-	if l.log.Locked(func(h *store.Header) { done = h.Narrowed }); done {
+	if se.Log.Locked(func(h *store.Header) { done = h.Narrowed }); done {
 		return nil
 	}
-	done, err := l.visits.StepEach(narrowRate, (*actor.Repo).NeedsNarrowing, (*actor.Repo).Narrow)
+	done, err := se.StepEach(narrowRate, (*actor.Repo).NeedsNarrowing, (*actor.Repo).Narrow)
 	if done {
-		l.log.Note(func(h *store.Header) { h.Narrowed = true })
+		se.Log.Note(func(h *store.Header) { h.Narrowed = true })
 	}
 	return err
 }
