@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/shard/vouching"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -32,7 +33,7 @@ var errShardReturned = errors.New("a shard that was left out has a leader again"
 type directoryCalls struct {
 	exported     *rpc.Method[exportedRequest, none]
 	exportCursor *rpc.Method[none, string]
-	readClock    *rpc.Method[none, shard.Reading]
+	readClock    *rpc.Method[none, vouching.Reading]
 	hurryExport  *rpc.NodeMethod[none, none]
 }
 
@@ -42,7 +43,7 @@ type exportedRequest struct {
 	Jump          int64
 	// Cursor, unless empty, is a place before which every shard has the export.
 	Cursor string
-	Poll   shard.Poll
+	Poll   vouching.Poll
 }
 
 func (n *Node) registerDirectoryCalls() directoryCalls {
@@ -50,27 +51,27 @@ func (n *Node) registerDirectoryCalls() directoryCalls {
 	return directoryCalls{
 		exported: onLeader(n, "directory.exported", func(ctx context.Context, l *shard.Leader, r exportedRequest) error {
 			if r.Cursor != "" {
-				l.SaveDirectoryCursor(r.Cursor)
+				l.Directory.SaveCursor(r.Cursor)
 			}
-			l.NoteJump(r.Jump, r.Partial)
+			l.Directory.NoteJump(r.Jump, r.Partial)
 			err := l.Export(ctx, r.Entries, r.Read, r.Partial)
 			if err == nil {
-				l.Vouch(r.Poll)
+				l.Directory.Vouch(r.Poll)
 			}
 			return err
 		}),
 		exportCursor: rpc.Register(n.cluster.Calls(), "directory.cursor", rpc.Leader, func(ctx context.Context, s int, _ none) (cursor string, err error) {
 			err = n.withLeader(ctx, s, func(_ context.Context, l *shard.Leader) error {
-				cursor = l.DirectoryCursor()
+				cursor = l.Directory.Cursor()
 				return nil
 			})
 			return cursor, err
 		}),
-		readClock: rpc.Register(n.cluster.Calls(), "directory.clock", rpc.Leader, func(_ context.Context, s int, _ none) (shard.Reading, error) {
+		readClock: rpc.Register(n.cluster.Calls(), "directory.clock", rpc.Leader, func(_ context.Context, s int, _ none) (vouching.Reading, error) {
 			if l, ok := n.leaders.Load(s); ok {
-				return l.(*shard.Leader).ReadClock(), nil
+				return l.(*shard.Leader).Directory.ReadClock(), nil
 			}
-			return shard.Reading{}, rpc.ErrRetry
+			return vouching.Reading{}, rpc.ErrRetry
 		}),
 		hurryExport: rpc.RegisterNode(n.cluster.Calls(), "directory.hurry", func(context.Context, none) (none, error) {
 			n.resolver.Hurry()
@@ -126,7 +127,7 @@ func (n *Node) readExport(l *shard.Leader) error {
 		return err
 	}
 	n.resolver.Held, n.resolver.EndOnly = l.Strained, l.Chosen()
-	from := l.DirectoryCursor()
+	from := l.Directory.Cursor()
 	for _, cursor := range cursors {
 		if n.resolver.Before(cursor, from) {
 			from = cursor
@@ -158,8 +159,8 @@ func (n *Node) dealExport(ctx context.Context, pages chan identity.Page, leftOut
 	for page := range pages {
 		page = withWaiting(page, pages, partial)
 		reqs := map[int]exportedRequest{}
-		date := !page.AskedAt.IsZero() && (page.Hurried || time.Since(dated) >= shard.ExportNoticeEvery)
-		if read := page.CaughtUp && (date || time.Since(announced) >= shard.ExportNoticeEvery); read || date || dealt != saved || page.Partial != partial {
+		date := !page.AskedAt.IsZero() && (page.Hurried || time.Since(dated) >= vouching.ExportNoticeEvery)
+		if read := page.CaughtUp && (date || time.Since(announced) >= vouching.ExportNoticeEvery); read || date || dealt != saved || page.Partial != partial {
 			reqs = forAll(n, exportedRequest{Read: read, Partial: page.Partial, Jump: page.Jump, Cursor: dealt})
 			if saved, partial = dealt, page.Partial; read {
 				announced = time.Now()
@@ -216,10 +217,10 @@ func withWaiting(page identity.Page, pages chan identity.Page, partial bool) ide
 // dateRequests puts the moment at which a page was asked for on each shard's own clock. Any delay of a call only makes it earlier.
 func (n *Node) dateRequests(ctx context.Context, reqs map[int]exportedRequest, page identity.Page) error {
 	readings, _, err := gather(ctx, n, n.calls.readClock, forAll(n, none{}))
-	poll := shard.Poll{Newest: max(actor.At(page.Newest), 0), MayBeStalled: n.mayBeStalled(page)}
+	poll := vouching.Poll{Newest: max(actor.At(page.Newest), 0), MayBeStalled: n.mayBeStalled(page)}
 	for s, reading := range readings {
 		req := reqs[s]
-		poll.Asked = shard.Reading{Lead: reading.Lead, At: reading.At.Add(-time.Since(page.AskedAt))}
+		poll.Asked = vouching.Reading{Lead: reading.Lead, At: reading.At.Add(-time.Since(page.AskedAt))}
 		req.Poll = poll
 		reqs[s] = req
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -21,51 +20,38 @@ const (
 
 // faults is what has lately gone wrong with a stream.
 type faults struct {
-	lostAt, lostAgainAt   moment
-	ownGapAt              moment // the last gap that the shard did not share
-	behindSince, behindAt moment
+	lostAt, lostAgainAt   actor.Moment
+	ownGapAt              actor.Moment // the last gap that the shard did not share
+	behindSince, behindAt actor.Moment
 }
 
 func (s *stream) hasSoundPeer() bool {
 	now := s.l.clock.now()
 	return slices.ContainsFunc(s.l.streams, func(other *stream) bool {
 		sub := other.sub.Load()
-		return other != s && !other.source.IsHost && other.faults.lostAgainAt.get().Add(faultMemory) <= now && sub != nil && ((*sub).Current() || other.isHeldUp())
+		return other != s && !other.source.IsHost && other.faults.lostAgainAt.Load().Add(faultMemory) <= now && sub != nil && ((*sub).Current() || other.isHeldUp())
 	})
 }
 
 // isHeldUp reports whether the stream has frames that the shard has just kept waiting, as for another's gap. That is no fault of its own.
 func (s *stream) isHeldUp() bool {
 	const lately = 2 * time.Second
-	held := s.l.directory.heldUntil.Load()
-	return held != nil && time.Since(*held) < lately && (!s.oldest().IsZero() || s.l.clock.now() < s.movedAt.get().Add(lately))
+	return time.Since(s.l.Directory.HeldUntil()) < lately && (!s.oldest().IsZero() || s.l.clock.now() < s.movedAt.Load().Add(lately))
 }
 
 func (s *stream) noteLoss() {
 	l, f, now := s.l, &s.faults, s.l.clock.now()
-	again := now < f.lostAt.get().Add(faultMemory)
-	if f.lostAt.set(now); again {
-		f.lostAgainAt.set(now)
+	again := now < f.lostAt.Load().Add(faultMemory)
+	if f.lostAt.Store(now); again {
+		f.lostAgainAt.Store(now)
 	}
 	if !again || !s.hasSoundPeer() {
 		l.suspectLoss()
 		return
 	}
-	f.ownGapAt.set(now)
+	f.ownGapAt.Store(now)
 	l.log.Note(func(h *store.Header) { h.GapAt, h.Clock = max(h.GapAt, now), max(h.Clock, now) }) // A successor shares it.
 	l.oweSweep()
-}
-
-// awaitOwnGap gives the export, or a sound relay's copy of a frame, a moment to spare the frame a lookup. It returns the gap.
-func (s *stream) awaitOwnGap(arrived time.Time) actor.Time {
-	l, gap := s.l, s.faults.ownGapAt.get()
-	for l.directory.vouchedUntil.get() < gap && l.clock.now() < gap.Add(entryWait) && time.Since(arrived) < entryWait {
-		if l.wantExport(gap); !syncx.Sleep(l.ctx, gapPoll) {
-			break
-		}
-		l.directory.heldUntil.Store(new(time.Now()))
-	}
-	return gap
 }
 
 func (r *repo) afterGap(gap actor.Time, ev *verify.Event) {
@@ -88,9 +74,9 @@ func (s *stream) isAwaited() bool {
 		return false
 	}
 	f, now := &s.faults, s.l.clock.now()
-	if f.behindAt.get().Add(faultMemory) <= now {
-		f.behindSince.set(now)
+	if f.behindAt.Load().Add(faultMemory) <= now {
+		f.behindSince.Store(now)
 	}
-	f.behindAt.set(now)
-	return now < f.behindSince.get().Add(behindPatience) || !s.hasSoundPeer()
+	f.behindAt.Store(now)
+	return now < f.behindSince.Load().Add(behindPatience) || !s.hasSoundPeer()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -28,12 +29,10 @@ func TestAWaitForTheExportIsNotTheNodesOwnDelay(t *testing.T) {
 		l, err := New(env, 0, &lastingLead{shortLead: shortLead{ctx: t.Context(), entries: make(chan func(), 1000), db: db}}, func() bool { return false })
 		require.NoError(t, err)
 		l.streams = []*stream{{batches: []*frameBatch{{arrived: time.Now()}}}}
-		l.directory.read.Store(true)
-		l.directory.heardAt.set(l.clock.now())
-		l.directory.gapAt.set(l.clock.now())
+		require.NoError(t, l.Directory.Load(l.Directory.Config, store.Header{DirectoryRead: true, Clock: l.clock.now(), GapAt: l.clock.now()}))
 
-		l.awaitExport(t.Context())
-		require.GreaterOrEqual(t, time.Since(l.Oldest()), exportSilence)
+		l.Directory.AwaitExport(t.Context())
+		require.GreaterOrEqual(t, time.Since(l.Oldest()), 4*time.Second)
 		require.Zero(t, l.OwnDelay())
 		time.Sleep(time.Second)
 		require.Equal(t, time.Second, l.OwnDelay())

@@ -43,13 +43,13 @@ func (l *Leader) tendKeyless() (err error) {
 	for busy := false; err == nil && l.ctx.Err() == nil; {
 		if !l.world().AwaitsExport() {
 			if err = l.releaseKeyless(); err == nil {
-				l.directory.news.Wait(l.ctx)
+				l.Directory.News.Wait(l.ctx)
 			}
 			continue
 		}
 		if !busy {
 			rest, cancel := context.WithTimeout(l.ctx, keylessRest)
-			l.directory.news.Wait(rest)
+			l.Directory.News.Wait(rest)
 			cancel()
 		}
 		busy, err = k.round()

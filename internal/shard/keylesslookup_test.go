@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
+	"github.com/larkfeed/atmirror/internal/shard/vouching"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
@@ -50,7 +51,7 @@ func TestLookupsAheadOfTheExportNeitherPileUpNorOutliveTheirNeed(t *testing.T) {
 		w.held.Store(true)
 		l, _ := leadAlone(t, mute{}, w)
 		require.NoError(t, l.Export(t.Context(), nil, true, true))
-		l.Vouch(Poll{Asked: l.ReadClock(), Newest: l.world().Wall()})
+		l.Directory.Vouch(vouching.Poll{Asked: l.Directory.ReadClock(), Newest: l.world().Wall()})
 		var rows []hosts.Listed
 		var entries []Exported
 		for i := range repos {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,6 +22,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard/retention"
 	"github.com/larkfeed/atmirror/internal/shard/review"
 	"github.com/larkfeed/atmirror/internal/shard/visit"
+	"github.com/larkfeed/atmirror/internal/shard/vouching"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
@@ -31,6 +33,7 @@ type Leader struct {
 	// These jobs reach the core only through visits.
 	Retention *retention.Keeper
 	Reviews   *review.Reviewer
+	Directory vouching.Evidence
 	search    *discovery.Search
 	visits    *visit.Shard
 
@@ -54,9 +57,10 @@ type Leader struct {
 	// begin before, or a successor could start later than the export ends.
 	placed chan struct{}
 
-	directory     directoryState
+	spot          spotChecks
+	ordering      atomic.Bool // orderSweeps is running
 	streams       []*stream
-	overtaken     moment // the date at which a commit from a host's stream last had to wait
+	overtaken     actor.Moment // the date at which a commit from a host's stream last had to wait
 	timers        timers
 	expected      expected
 	backlog       backlog
@@ -131,7 +135,12 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	}
 	l.wireJobs()
 	l.fitTracksPlaced()
-	l.loadDirectory(header)
+	err = l.Directory.Load(vouching.Config{
+		Shard: l.visits, Start: l.clock.start, Now: l.clock.now, Chosen: l.Chosen(), Wanted: env.WantExport, StreamsAreCurrent: l.streamsAreCurrent,
+	}, header)
+	l.fail(err)
+	env.lookups.share(1, env.Shards)
+	context.AfterFunc(l.ctx, func() { env.lookups.share(-1, env.Shards) })
 	l.watchStaleness(&header)
 	l.folds = make(chan foldRequest, 1024)
 	l.timers.wake = syncx.NewSignal()
@@ -199,7 +208,8 @@ func (l *Leader) start() error {
 		}
 	}
 	placed.Wait()
-	l.judgeAbsence()
+	l.Directory.JudgeAbsence()
+	l.spawn(l.renewKeys)
 	close(l.placed)
 	l.spawn(l.fireTimers)
 	l.spawn(l.recallBehind)
@@ -235,7 +245,7 @@ func (l *Leader) Context() context.Context { return l.ctx }
 func (l *Leader) world() actor.World {
 	now := l.clock.now()
 	w := actor.World{Now: now, Ahead: now - actor.At(l.env.Wall.Now()), Chosen: l.Chosen(), Seeding: l.env.Seed != "", LastApp: l.apps.Last()}
-	l.directory.describe(&w)
+	l.Directory.Describe(&w)
 	return w
 }
 

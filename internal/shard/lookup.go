@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/shard/vouching"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -117,8 +118,8 @@ func (r *repo) queueLookup() {
 // stillNeedsLookup lets the export overtake a queue, which after a gap can be an hour long.
 func (r *repo) stillNeedsLookup(outdated uint32) bool {
 	w := r.l.world()
-	if r.Renewed(w, outdated); outdated != 0 && w.VouchedUntil < w.GapAt && w.Now < w.GapAt.Add(recentEvidence) {
-		r.l.wantExport(w.GapAt)
+	if r.Renewed(w, outdated); outdated != 0 && w.VouchedUntil < w.GapAt && w.Now < w.GapAt.Add(vouching.RecentEvidence) {
+		r.l.Directory.WantExport(w.GapAt)
 	}
 	return r.LookupDue()
 }
@@ -189,7 +190,7 @@ func (l *Leader) refresh(ctx context.Context, did string, urgent bool) error {
 	if _, err := l.call(did, func(r *repo) { hadKey = r.HasKey(l.world()) }); err != nil {
 		return err
 	}
-	l.awaitExport(ctx)
+	l.Directory.AwaitExport(ctx)
 	due := func(r *repo) bool { return hadKey || !r.HasKey(l.world()) }
 	if needed, err := l.awaitBudget(ctx, did, urgent, due); err != nil || !needed {
 		return err
@@ -213,7 +214,7 @@ func (l *Leader) refresh(ctx context.Context, did string, urgent bool) error {
 
 // resolveAndPay charges the budget for the document that a lookup had to read after the log.
 func (l *Leader) resolveAndPay(ctx context.Context, r *actor.Repo, urgent bool) (actor.Answer, error) {
-	if l.clock.now() < l.directory.gapAt.get() {
+	if w := l.world(); w.Now < w.GapAt {
 		syncx.Sleep(ctx, time.Millisecond) // A request in the gap's own millisecond would not count.
 	}
 	answer, err := l.resolve(ctx, r, urgent)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
+	"github.com/larkfeed/atmirror/internal/shard/vouching"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 	"github.com/stretchr/testify/require"
 )
@@ -89,8 +90,8 @@ func TestReposThatOnlyARelayListsWaitForTheExportsFirstReading(t *testing.T) {
 		listByRelay(t, l, 100)
 		for range 60 {
 			require.NoError(t, l.Export(t.Context(), nil, true, true))
-			l.Vouch(Poll{Asked: l.ReadClock(), Newest: l.world().Wall()})
-			time.Sleep(ExportNoticeEvery)
+			l.Directory.Vouch(vouching.Poll{Asked: l.Directory.ReadClock(), Newest: l.world().Wall()})
+			time.Sleep(vouching.ExportNoticeEvery)
 		}
 		require.Empty(t, c.sofar())
 	})

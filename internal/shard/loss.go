@@ -8,7 +8,7 @@ import (
 // suspectLoss has every host swept, without waiting for the hosts' owners. The debt is in the
 // header before the cursor passes the loss, so a successor orders the sweep again if need be.
 func (l *Leader) suspectLoss() {
-	l.noteGap()
+	l.Directory.NoteGap()
 	l.oweSweep()
 }
 
@@ -17,7 +17,7 @@ func (l *Leader) oweSweep() {
 		h.LastID++
 		h.SweepOwed = h.LastID
 	})
-	if l.directory.ordering.CompareAndSwap(false, true) {
+	if l.ordering.CompareAndSwap(false, true) {
 		l.spawn(l.orderSweeps)
 	} else {
 		l.env.Hosts.Suspect() // Owners that have noted an earlier loss need not wait for those that have not.
@@ -31,7 +31,7 @@ func (l *Leader) orderSweeps() error {
 		l.log.Note(func(h *store.Header) {
 			if h.SweepOwed == noted {
 				h.SweepOwed = 0
-				l.directory.ordering.Store(false)
+				l.ordering.Store(false)
 			}
 			owed = h.SweepOwed
 		})

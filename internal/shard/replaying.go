@@ -19,7 +19,7 @@ func (l *Leader) Replaying() bool {
 }
 
 func (s *stream) replaying(now actor.Time) bool {
-	sub, date := s.sub.Load(), s.date.get()
+	sub, date := s.sub.Load(), s.date.Load()
 	old := date != 0 && time.Duration(now-date)*time.Millisecond > staleness.Promised
 	return old && !s.caughtUp.Load() && (sub == nil || (*sub).Behind())
 }

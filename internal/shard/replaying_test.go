@@ -17,7 +17,7 @@ func TestANewLeaderReplaysUntilItsStreamIsRecent(t *testing.T) {
 	const stopped, now = 1_000_000, 1_105_000
 	s, tail := new(stream), &laggingTail{behind: true}
 	s.sub.Store(new(Tail(tail)))
-	s.date.set(stopped)
+	s.date.Store(stopped)
 	require.True(t, s.replaying(now))
 	require.False(t, s.replaying(stopped+1000), "a handoff")
 	tail.behind = false

@@ -50,7 +50,7 @@ func (c *spotChecks) fail() {
 // checkOldKey runs before a live commit is judged.
 func (r *repo) checkOldKey(w actor.World) {
 	l := r.l
-	mayBeStalled := l.directory.mayBeStalled.Load()
+	mayBeStalled := l.Directory.MayBeStalled()
 	if w.Now < w.PolledAt.Add(spotAge) && !mayBeStalled || !r.Loaded() || !r.HasKey(w) || !isPLC(r.DID) {
 		return
 	}
@@ -58,7 +58,7 @@ func (r *repo) checkOldKey(w actor.World) {
 	if mayBeStalled {
 		readAt = r.ResolvedAt
 	}
-	if w.Now < readAt.Add(spotAge) || !l.directory.spot.begin(r.DID, l.env.Shards) || !l.env.lookups.limiter.Allow() {
+	if w.Now < readAt.Add(spotAge) || !l.spot.begin(r.DID, l.env.Shards) || !l.env.lookups.limiter.Allow() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, spotTimeout)
@@ -66,7 +66,7 @@ func (r *repo) checkOldKey(w actor.World) {
 	l.env.Stats.Lookups.Add(1)
 	r.worker.StepAside()
 	if doc, err := l.env.Resolver.Resolve(ctx, r.DID, true); err != nil {
-		l.directory.spot.fail()
+		l.spot.fail()
 	} else if doc.Key != r.Key {
 		r.Announced(l.world())
 	}

@@ -35,7 +35,7 @@ type stream struct {
 	source Source
 	sub    atomic.Pointer[Tail]
 	// date is that of the last frame, and movedAt when the last batch was dealt.
-	date, movedAt moment
+	date, movedAt actor.Moment
 	faults        faults
 	caughtUp      atomic.Bool // at some time in this lead
 
@@ -109,7 +109,7 @@ func (s *stream) open() (cursor atp.Seq, lost bool) {
 		cursor, mark, owed = h.Cursors[origin], h.Marks[origin], h.SweepOwed != 0
 		// A source that replaces another cannot vouch for the time before.
 		lost = cursor == 0 && len(h.Cursors) >= len(l.streams)
-		s.date.set(h.StreamedTo)
+		s.date.Store(h.StreamedTo)
 	})
 	if cursor == 0 {
 		cursor = s.firstCursor()
@@ -135,8 +135,9 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 			s.finish(b)
 			continue
 		}
-		l.awaitExport(l.ctx)
-		gap := s.awaitOwnGap(f.At)
+		l.Directory.AwaitExport(l.ctx)
+		gap := s.faults.ownGapAt.Load()
+		l.Directory.AwaitOwnGap(gap, f.At)
 		l.awaitDate(ev.Rev)
 		sampled := i == len(batch.Frames)-1 && ev.Kind == verify.KindCommit // It has waited least for the beat.
 		weight := int64(len(f.Data))
@@ -160,8 +161,8 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 			s.finish(b)
 		}})
 	}
-	if s.movedAt.set(l.clock.now()); b.date != 0 {
-		s.date.set(b.date)
+	if s.movedAt.Store(l.clock.now()); b.date != 0 {
+		s.date.Store(b.date)
 	}
 	s.finish(b)
 	return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/hoststream"
+	"github.com/larkfeed/atmirror/internal/shard/vouching"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -25,10 +26,8 @@ func (l *Leader) TakeFromHosts(ctx context.Context, frames []hoststream.Frame) (
 	arrived, uses := time.Now(), make([]hoststream.Use, len(frames))
 	var dids []string
 	var steps []func(*repo)
-	l.awaitExport(ctx)
-	if polled := l.directory.polledAt.get(); polled != 0 {
-		l.wantExport(polled.Add(recentEvidence / 2)) // One late poll would cost every busy repo a lookup.
-	}
+	l.Directory.AwaitExport(ctx)
+	l.Directory.KeepRecent()
 	for i, f := range frames {
 		ev, err := verify.ParseEvent(f.Data)
 		if err != nil || ev.DID == "" {
@@ -85,11 +84,11 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 			r.AfterGap(w, w.Now.Add(-f.SinceGap-time.Since(arrived)))
 			use.Costly = !r.HasKey(w)
 		}
-		r.Unannounced(w, recentEvidence) // Relays that fail this host may fail the account's next one too.
+		r.Unannounced(w, vouching.RecentEvidence) // Relays that fail this host may fail the account's next one too.
 	}
 	outcome := r.takeCommit(w, ev, firehose.Frame{Data: f.Data, At: arrived})
 	if outcome == actor.Gap || outcome == actor.Wait {
-		l.overtaken.set(w.Wall())
+		l.overtaken.Store(w.Wall())
 	}
 	unsound := outcome == actor.Reject && !r.Behind // A lax host's commits are rejected too, but they are signed.
 	if outcome == actor.Wait {
@@ -116,8 +115,8 @@ func (r *repo) awaitRelays(w actor.World) error {
 		return err
 	}
 	// An earlier leader may have taken the frame.
-	date := min(l.dateOf(firehose.Frame{Data: rows[0].Frame}), max(l.overtaken.get(), l.clock.start-w.Ahead))
-	reached := slices.ContainsFunc(l.streams, func(s *stream) bool { return s.date.get() >= date })
+	date := min(l.dateOf(firehose.Frame{Data: rows[0].Frame}), max(l.overtaken.Load(), l.clock.start-w.Ahead))
+	reached := slices.ContainsFunc(l.streams, func(s *stream) bool { return s.date.Load() >= date })
 	if !reached && (l.streamBehind() || l.env.streamBefore(r.Host, atp.RevAt(date.Std(), 0))) {
 		r.FetchAt = w.Now.Add(actor.HintGrace)
 	}

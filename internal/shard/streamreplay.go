@@ -22,6 +22,7 @@ const (
 	holeLasts = 6 * time.Hour
 	// replayPatience is how long a replay that brings nothing is waited for.
 	replayPatience = 2 * time.Second
+	replayPoll     = 20 * time.Millisecond
 	// longReplay is how much that the shard has had a replay may repeat, before a search is the quicker way.
 	longReplay = time.Minute
 )
@@ -50,7 +51,7 @@ func (s *stream) firstCursor() atp.Seq {
 			date = h.HoleFrom
 		}
 	})
-	s.date.set(date)
+	s.date.Store(date)
 	return s.seek(date)
 }
 
@@ -69,7 +70,7 @@ func (s *stream) seek(date actor.Time) atp.Seq {
 // afterLoss takes the first frame that follows a loss. rewound says that the source is replaying its
 // whole window. It returns a cursor to skip to, or 0.
 func (s *stream) afterLoss(first firehose.Frame, rewound bool) atp.Seq {
-	l, had, date := s.l, s.date.get(), s.l.dateOf(first)
+	l, had, date := s.l, s.date.Load(), s.l.dateOf(first)
 	switch {
 	case had == 0:
 	case rewound && date.Add(longReplay) < had:
@@ -89,8 +90,8 @@ func (s *stream) afterLoss(first firehose.Frame, rewound bool) atp.Seq {
 func (s *stream) awaitOthers(date actor.Time) {
 	began := s.l.clock.now()
 	for _, other := range s.l.streams {
-		for other != s && other.date.get() < date && s.l.clock.now() < max(began, other.movedAt.get()).Add(replayPatience) {
-			if sub := other.sub.Load(); sub != nil && (*sub).Current() || !syncx.Sleep(s.l.ctx, gapPoll) {
+		for other != s && other.date.Load() < date && s.l.clock.now() < max(began, other.movedAt.Load()).Add(replayPatience) {
+			if sub := other.sub.Load(); sub != nil && (*sub).Current() || !syncx.Sleep(s.l.ctx, replayPoll) {
 				break
 			}
 		}
