@@ -70,7 +70,7 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 	n.cluster.Calls().KeepErrors(changelog.ErrTakenOver, changelog.ErrInterrupted, changelog.ErrRewound, changelog.ErrForked)
 	return consumerCalls{
 		openConsumer: onOrder(n, "consumer.open", func(ctx context.Context, l *shard.Leader, o changelog.Opening, placed func()) (opened changelog.Opened, err error) {
-			if err := l.CheckStarted(); err != nil {
+			if err := l.Present(); err != nil {
 				return opened, err
 			}
 			err = orderConsumers(ctx, l, placed, func(u update, cs consumers) (err error) {

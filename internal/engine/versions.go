@@ -74,7 +74,7 @@ func (n *Node) retireApps() {
 			return err != nil || slices.ContainsFunc(status.Nodes, func(m cluster.NodeStatus) bool { return mayLack(m, name, version) })
 		}
 		n.leaders.Range(func(_, l any) bool {
-			if l := l.(*shard.Leader); l.CheckStarted() == nil {
+			if l := l.(*shard.Leader); l.Present() == nil {
 				_ = l.Apps().Retire(lacked) // It fails only when the lead has ended.
 			}
 			return true

@@ -21,7 +21,7 @@ var statusesOf = map[Order][]orders.Status{
 // eachOrdered is each for a step that returns orders. Their rows go into the log with the repo's state.
 // It calls queued once no later step can come before these.
 func (l *Leader) eachOrdered(ctx context.Context, dids []string, step func(i int, r *repo) []orders.Order, queued func()) error {
-	if err := l.CheckStarted(); err != nil || len(dids) == 0 {
+	if err := l.Present(); err != nil || len(dids) == 0 {
 		return err
 	}
 	l.expectStates(dids)

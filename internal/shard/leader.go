@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/shard/discovery"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
+	"github.com/larkfeed/atmirror/internal/shard/migrate"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
 	"github.com/larkfeed/atmirror/internal/shard/retention"
 	"github.com/larkfeed/atmirror/internal/shard/review"
@@ -97,7 +98,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 		header.Collections = env.Collections
 	}
 	l.scope = env.scopeFor(header.Scope)
-	raise(&header)
+	migrate.Raise(&header)
 	header.Scope, header.Narrowed = l.scope, header.Narrowed && l.Chosen()
 	filters, err := l.view.Filters(&header)
 	if err != nil {
@@ -177,7 +178,7 @@ func (l *Leader) start() error {
 	if err := l.apps.Adopt(); err != nil {
 		return err
 	}
-	if err := l.migrate(); err != nil {
+	if err := l.migrator().Run(); err != nil {
 		return err
 	}
 	if err := l.Reviews.Load(l.env.Era(l.ID()), l.suspectLoss); err != nil {
@@ -282,4 +283,14 @@ func (l *Leader) Oldest() time.Time {
 		}
 	}
 	return oldest
+}
+
+// Present returns nil once the leader has ended the migrations that block. Until then it takes no listing, export or consumer.
+func (l *Leader) Present() error {
+	select {
+	case <-l.running:
+		return nil
+	default:
+		return entry.ErrStopped
+	}
 }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -44,15 +43,5 @@ func (l *Leader) orderSweeps() error {
 		case <-l.ctx.Done():
 			return nil
 		}
-	}
-}
-
-// Present returns nil once the leader takes listings and the directory's export.
-func (l *Leader) Present() error {
-	select {
-	case <-l.running:
-		return nil
-	default:
-		return entry.ErrStopped
 	}
 }

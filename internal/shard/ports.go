@@ -6,6 +6,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/shard/discovery"
+	"github.com/larkfeed/atmirror/internal/shard/migrate"
 	"github.com/larkfeed/atmirror/internal/shard/retention"
 	"github.com/larkfeed/atmirror/internal/shard/review"
 	"github.com/larkfeed/atmirror/internal/shard/visit"
@@ -54,4 +55,26 @@ func (l *Leader) wireJobs() {
 			return l.each(l.ctx, dids, func(_ int, r *repo) { r.endErasure(count) })
 		},
 	}}
+}
+
+func (l *Leader) migrator() *migrate.Migrator {
+	filters, _ := l.changes.Filters()
+	return &migrate.Migrator{
+		Shard: l.visits, DB: l.env.DB, Logger: l.logger, Consumers: l.consumers, BeganPartial: len(filters[0]) > 0, ReportDamage: l.reportDamage,
+		Purge: func(did string, due func(*actor.State) bool) error { return l.runBulk(l.ctx, l.purge(did, due)) },
+		Save: func(did string) error {
+			_, err := l.call(did, func(r *repo) { r.writes() })
+			return err
+		},
+		Spawn: func(run func() error) {
+			l.spawn(func() error {
+				select {
+				case <-l.running:
+					return run()
+				case <-l.ctx.Done():
+					return nil
+				}
+			})
+		},
+	}
 }

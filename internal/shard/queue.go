@@ -147,7 +147,7 @@ func (l *Leader) each(ctx context.Context, dids []string, step func(i int, r *re
 
 // eachLive is each for frames that arrived at a time.
 func (l *Leader) eachLive(ctx context.Context, dids []string, arrived time.Time, step func(i int, r *repo)) error {
-	if err := l.CheckStarted(); err != nil || len(dids) == 0 {
+	if err := l.Present(); err != nil || len(dids) == 0 {
 		return err
 	}
 	l.expectStates(dids)

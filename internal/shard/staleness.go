@@ -114,12 +114,13 @@ func (l *Leader) countUnloaded(tallies store.Tallies) (staleness.HostSample, err
 
 // recallBehind shows the tracker those repos of its sample that are behind already. It reads only their states.
 func (l *Leader) recallBehind() error {
+	const recalledAtOnce = 4096
 	// Their ages come from their revisions, and the machine's own date may be wrong.
 	for l.env.Wall.Heard().IsZero() && time.Since(l.clock.at) < staleness.Promised && syncx.Sleep(l.ctx, time.Second) {
 	}
 	for _, tally := range []store.Tally{store.Behind, store.Parked} {
 		for after := ""; l.ctx.Err() == nil; {
-			dids, err := l.view.Troubled(tally, after, indexAtOnce)
+			dids, err := l.view.Troubled(tally, after, recalledAtOnce)
 			if err != nil {
 				return err
 			}
@@ -128,7 +129,7 @@ func (l *Leader) recallBehind() error {
 					l.send(after, message{(*repo).recall, func(*entry.Ticket) {}})
 				}
 			}
-			if len(dids) < indexAtOnce {
+			if len(dids) < recalledAtOnce {
 				break
 			}
 		}

@@ -1,4 +1,4 @@
-package shard
+package migrate
 
 import (
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -8,7 +8,7 @@ import (
 const oldTheftRate = 50
 
 // findOldThefts is for format 3 and earlier, which saw no operation nullified or removed.
-func (l *Leader) findOldThefts() error {
-	_, err := l.visits.StepEach(oldTheftRate, (*actor.Repo).MayHoldATheft, (*actor.Repo).NeedKey)
+func (mg *Migrator) findOldThefts() error {
+	_, err := mg.StepEach(oldTheftRate, (*actor.Repo).MayHoldATheft, (*actor.Repo).NeedKey)
 	return err
 }

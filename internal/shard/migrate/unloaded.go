@@ -1,4 +1,4 @@
-package shard
+package migrate
 
 import (
 	"errors"
@@ -14,55 +14,42 @@ import (
 
 // numberUnloaded runs once after an upgrade or a restore. A consumer's recovery visits the
 // load numbers, so each account that it may hold and that has no records here must have one.
-func (l *Leader) numberUnloaded() error {
+func (mg *Migrator) numberUnloaded() error {
 	var log store.ChangeLog
-	l.log.Locked(func(h *store.Header) { log = h.Changes })
+	mg.Log.Locked(func(h *store.Header) { log = h.Changes })
 	var writes errgroup.Group
 	writes.SetLimit(forgetAtOnce)
 	var returns changelog.Returns
-	err := l.view.States("", func(did string, s *actor.State) bool {
+	err := mg.View.States("", func(did string, s *actor.State) bool {
 		returns.Note(s)
 		if load := s.InLog.Load; !s.Loaded() && load != 0 && load <= log.Format1Loads { // Its purge took the ID that it was found by.
 			writes.Go(func() error {
-				return l.log.Commit(l.ctx, func(e *entry.Entry) { e.PutLoad(store.Load{Number: load, DID: did}) })
+				return mg.Log.Commit(mg.Ctx, func(e *entry.Entry) { e.PutLoad(store.Load{Number: load, DID: did}) })
 			})
 		} else if changelog.NeedsNumber(log, s) {
-			writes.Go(func() error {
-				_, err := l.call(did, func(r *repo) { r.writes() }) // Any save numbers it.
-				return err
-			})
+			writes.Go(func() error { return mg.Save(did) }) // Any save numbers it.
 		}
-		return l.ctx.Err() == nil
+		return mg.Ctx.Err() == nil
 	})
-	if err = errors.Join(err, writes.Wait(), l.ctx.Err()); err != nil {
+	if err = errors.Join(err, writes.Wait(), mg.Ctx.Err()); err != nil {
 		return err
 	}
-	return l.recordReturns(&returns, log)
+	return mg.recordReturns(&returns, log)
 }
 
-func (l *Leader) recordReturns(returns *changelog.Returns, log store.ChangeLog) error {
+func (mg *Migrator) recordReturns(returns *changelog.Returns, log store.ChangeLog) error {
 	const rowsAtOnce = 1000
-	rows, err := returns.Unrecorded(l.view, log)
+	rows, err := returns.Unrecorded(mg.View, log)
 	for some := range slices.Chunk(rows, rowsAtOnce) {
 		if err != nil {
 			break
 		}
-		err = l.log.Commit(l.ctx, func(e *entry.Entry) {
+		err = mg.Log.Commit(mg.Ctx, func(e *entry.Entry) {
 			for _, row := range some {
 				e.PutLoad(row)
 			}
-			l.consumers.RenewSlots(e.Changes())
+			mg.Consumers.RenewSlots(e.Changes())
 		})
 	}
 	return err
-}
-
-// CheckStarted fails until the leader has done that. No consumer may be opened before.
-func (l *Leader) CheckStarted() error {
-	select {
-	case <-l.running:
-		return nil
-	default:
-		return entry.ErrStopped
-	}
 }
