@@ -10,10 +10,10 @@ import (
 )
 
 // A busy stream is dealt out on a beat, shortly before the shards close their entries. All that follows a frame
-// then happens once for many: waking threads, closing an entry, sending, syncing and applying it. See journal/one-beat.md.
+// then happens once for many: waking threads, closing an entry, sending, syncing and applying it. See journal/a-shorter-beat.md.
 const (
 	// busyBytes in one beat are about 400 commits a second. A slower stream would gain nothing by waiting.
-	busyBytes = 96 << 10
+	busyBytes = 48 << 10
 	// beatBytes end a beat early.
 	beatBytes = 8 << 20
 )

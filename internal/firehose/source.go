@@ -87,7 +87,7 @@ type timing struct {
 
 var defaultTiming = timing{
 	tick: 100 * time.Millisecond, gather: 2 * time.Millisecond, round: 10 * time.Millisecond, progress: time.Second,
-	beat: 40 * time.Millisecond, ahead: 10 * time.Millisecond,
+	beat: 20 * time.Millisecond, ahead: 7 * time.Millisecond,
 	settle: 3 * time.Second, quiet: 3 * time.Second, maxQuiet: time.Minute,
 	ping: 5 * time.Second, dead: 15 * time.Second,
 	retry: 50 * time.Millisecond, maxRetry: 3 * time.Second,

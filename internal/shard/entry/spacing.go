@@ -33,13 +33,16 @@ type Spacing struct {
 	stretch time.Duration
 }
 
-// every takes the node's count of commits, and says how far apart entries should be.
+// every takes the node's count of commits, and says how far apart entries with live commits should be.
 func (s *Spacing) every(commits int64, now time.Time) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if elapsed := now.Sub(s.since); elapsed >= rateWindow {
 		perCore := float64(commits-s.commits) / elapsed.Seconds() / float64(runtime.GOMAXPROCS(0))
 		s.since, s.commits, s.stretch = now, commits, min(time.Duration(perCore/stretchRate), maxStretch-1)
+	}
+	if s.stretch == 0 {
+		return s.least() / 2 // A commit that has just missed an entry does not wait for a whole beat.
 	}
 	return s.least() * (1 + s.stretch)
 }
@@ -54,7 +57,7 @@ func (l *Log) scheduleLocked(liveCommit bool) {
 		l.closeWithinLocked(l.Spacing.least(), now)
 		return
 	}
-	if e.submitted = append(e.submitted, now); e.due == 0 {
+	if e.submitted = append(e.submitted, now); len(e.submitted) == 1 {
 		l.closeWithinLocked(l.Spacing.every(l.Stats.Commits.Load(), now), now)
 	}
 }

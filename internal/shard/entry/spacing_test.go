@@ -42,7 +42,7 @@ func TestOnlyABusyNodesLiveCommitsWaitLongerForTheirEntry(t *testing.T) {
 		then    func(*Log, *Ticket)
 		want    time.Duration
 	}{
-		"quiet":      {perCore: stretchRate - 1, want: Every},
+		"quiet":      {perCore: stretchRate - 1, want: Every / 2},
 		"busy":       {perCore: stretchRate, want: 2 * Every},
 		"very busy":  {perCore: 100 * stretchRate, want: longest},
 		"more of it": {100 * stretchRate, func(l *Log, _ *Ticket) { _, _ = l.Submit(liveCommit) }, longest},
@@ -63,15 +63,28 @@ func TestOnlyABusyNodesLiveCommitsWaitLongerForTheirEntry(t *testing.T) {
 					return time.Since(began)
 				}
 				nextSecond := func() { time.Sleep(time.Second - time.Duration(time.Now().Nanosecond())) }
-				require.Equal(t, Every, took(nil))
+				require.Equal(t, Every/2, took(nil))
 				l.Stats.Commits.Add(int64(c.perCore * runtime.GOMAXPROCS(0)))
 				nextSecond()
 				require.Equal(t, c.want, took(c.then))
 				nextSecond()
-				require.Equal(t, Every, took(nil), "the burst is over")
+				require.Equal(t, Every/2, took(nil), "the burst is over")
 			})
 		})
 	}
+}
+
+func TestALiveCommitHurriesAnEntryThatOtherWorkHasOpened(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, _ := newTestLog(t.Context())
+		began := time.Now()
+		ticket, err := l.Write(l.Shard.NewWrites())
+		require.NoError(t, err)
+		_, err = l.Submit(func(e *Entry) { e.Arrived(began) })
+		require.NoError(t, err)
+		<-ticket.applied
+		require.Equal(t, Every/2, time.Since(began))
+	})
 }
 
 // The rows that index a repo must move from where the last entry left them, past the states that were never written.
