@@ -72,6 +72,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [How backfill yields](pacing.md)
 - [One lateness, one share](one-share.md)
 - [One beat for a live commit](one-beat.md)
+- [A shorter beat](a-shorter-beat.md)
+- [One pool for live work](live-pool.md)
 - [Checks take turns when a node falls behind](overload.md)
 - [Catching up, and the audit's late commits](catching-up.md)
 - [What stalls a commit, and what starves a Tap client](what-stalls-a-commit.md)
