@@ -23,8 +23,11 @@ A step can wait for the log, the disk or an app. A fixed pool would let one hung
 | Wait | Answer |
 |---|---|
 | Known: the log, memory, a spot check | The worker steps aside. |
-| Short and unknown: the disk | Each millisecond with tasks queued and Go's run queue empty, the pool grows by a quarter of its extra workers. It shrinks while over two goroutines wait for a core. Not measured on a slow disk. |
+| Short and unknown: the disk | Each millisecond with tasks queued and a core free or Go's run queue empty, the pool grows by a quarter of its extra workers. It shrinks while over two goroutines wait for a core. |
 | Long and unknown: an app | After 20 ms the worker no longer counts. |
+
+In a trial on four cores, 5,000 tasks a second each spun for 150 µs and slept for 1, 2 or 4 ms. By the run queue alone p99 was 0.8, 1.5 and 0.15 s, since sleepers wake together and look like a queue. Counting free cores too made it 21 to 27 ms.
+With system calls of 2 to 4 ms in place of sleeps, the pool and plain goroutines alike fell seconds behind in some trials. Our guess is that Go's monitor was slow to take those cores back. No real slow disk was tried.
 
 Waiting workers are bounded by what callers have in hand: 256 repos for each shard and source, and a page of chores.
 

@@ -164,8 +164,14 @@ func (w *Worker) next(last Lane, took time.Duration) *queuedTask {
 }
 
 func (p *Pool) resize() {
-	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(runnable)
+	counts := []metrics.Sample{
+		{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/not-in-go:goroutines"},
+	}
+	metrics.Read(counts)
+	runnable := counts[0].Value.Uint64()
+	if counts[1].Value.Uint64()+counts[2].Value.Uint64() < uint64(runtime.GOMAXPROCS(0)) {
+		runnable = 0 // They have just been woken, and a core is on its way.
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for w := range p.workers {
@@ -173,9 +179,9 @@ func (p *Pool) resize() {
 			delete(p.workers, w)
 		}
 	}
-	if step := 1 + p.extra/4; p.queued > 0 && runnable[0].Value.Uint64() == 0 {
+	if step := 1 + p.extra/4; p.queued > 0 && runnable == 0 {
 		p.extra += step
-	} else if p.queued == 0 || runnable[0].Value.Uint64() > fewRunnable {
+	} else if p.queued == 0 || runnable > fewRunnable {
 		p.extra = max(0, p.extra-step)
 	}
 	p.ticking = false
