@@ -54,7 +54,7 @@ and hurried loads took more of the log the slower the disk was. No run measures 
 ## What lost
 
 **Threads of idle priority** ([the patch](scheduler-kernel.patch); set `SCHED_KERNEL=1`). Downloads, loads and merges ran on a pool of `SCHED_IDLE` threads, since an ordinary user cannot raise a thread again, with 2.5 times the `GOMAXPROCS` so that starved threads hold no P that live work needs.
-It loaded 0 to 19% more, and lost on lag in all three pairs, though slow spells of the disk blur each.
+It loaded 1 to 19% more, and lost on lag in all three pairs, though slow spells of the disk blur each.
 
 - The collector's longest pause in each 5 s was 8 to 34 ms, against 1 to 8 with steps, and up to 84 ms under a quota. A starved thread is slow to reach a safe point.
 - A commit's wait for a core had a mean of up to 12 ms against 5, and 20 ms under a quota, which idle threads spend like any other.
@@ -67,7 +67,7 @@ The greater `GOMAXPROCS` also shortens the spacing of entries and widens the col
 ## Millions of small repos
 
 Profiles of `first-load/millions` show that in its first minutes the loads themselves are under a sixth of the CPU. The rest is listings, the directory's export, applying their rows, compactions and the consumer's pages.
-Listings and the export took no part in the share. They paused for two seconds a page at most, and only once commits were 100 ms late. On a starved node that left 5,000 to 9,000 goroutines, and 30 to 80 ms of scheduler latency at each of a commit's stages.
+Listings and the export took no part in the share. They paused for two seconds a page at most, and only once commits were 100 ms late. On a starved node, a traced build that kept those two seconds had 5,000 to 9,000 goroutines, and a p99 scheduler latency of up to 30 to 80 ms.
 
 One node and the simulator on four busy cores, with 1M repos, for about a minute:
 
