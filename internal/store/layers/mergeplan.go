@@ -80,6 +80,7 @@ type planner struct {
 	shards   int
 	cuts     cuts
 	pressed  bool // an erasure waits for the purges
+	stalled  bool // the index can take no layers, so nothing waits for it, and a rewrite may cost the shard its cover
 }
 
 func (p *planner) unindexed() int { return len(p.layers) - p.covered }
@@ -99,7 +100,7 @@ func (p *planner) choose(u urgency, room int64) plan {
 	var widest, cheapest plan
 	idle := 0
 	rest := p.layers
-	if u == spare && p.covered > 0 {
+	if u == spare && p.covered > 0 && !p.stalled {
 		rest = rest[:p.covered] // The index is about to take the others.
 	}
 	for ; len(rest) > 0; rest = rest[1:] {
@@ -207,7 +208,7 @@ func (p *planner) toRewrite() []Layer {
 	uncut := p.upToCut(p.layers)
 	for i, l := range p.layers {
 		switch {
-		case i > 0 && i == p.covered:
+		case i > 0 && i == p.covered && !p.stalled:
 			return nil // The index takes the rest first.
 		case l.tag == kv.TagApp || p.hasDropped(l):
 			return p.layers[i : i+1]

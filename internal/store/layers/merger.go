@@ -54,6 +54,8 @@ type Merger struct {
 	// Index, if set, takes the shards' layers while Indexing reports true.
 	Index    *Index
 	Indexing func() bool
+	// Reserve, if set, is the free space that the index leaves alone.
+	Reserve func(vfs.DiskUsage) uint64
 	// SpareRate, if set, replaces spareRate, for a model that cannot wait hours. Below zero there are no spare merges.
 	SpareRate atomic.Int64
 
@@ -165,7 +167,27 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 	}
 }
 
-func (m *Merger) indexing() bool { return m.Index != nil && m.Indexing() }
+func (m *Merger) indexing() bool { return m.Index != nil && m.Indexing() && !m.stalled() }
+
+func (m *Merger) stalled() bool { return time.Now().Before(m.takeAt) }
+
+func (m *Merger) stall(why error) {
+	m.takeAt = time.Now().Add(retryMergeAfter)
+	m.OnIndexFailure(why)
+}
+
+// indexFits reports whether the disk has room for all that the index lacks. A merge gives its room back, and a taking does not.
+func (m *Merger) indexFits() bool {
+	usage, err := m.FS.GetDiskUsage(m.Dir)
+	if err != nil || m.Reserve == nil {
+		return true
+	}
+	var lacked int64
+	for _, c := range m.shards {
+		lacked += planOf(c.layers[c.covered:]).bytes
+	}
+	return lacked == 0 || uint64(lacked)+m.Reserve(usage) <= usage.AvailBytes
+}
 
 // spareRate is lower with an index, since no count or scan reads the layers then.
 func (m *Merger) spareRate() int64 {
@@ -186,9 +208,7 @@ func (m *Merger) ended(r mergeResult) {
 	case its:
 		m.failed(s, r.err)
 	default:
-		m.takeAt = time.Now().Add(retryMergeAfter)
-		m.failures.Add(1)
-		m.OnIndexFailure(r.err)
+		m.stall(r.err)
 	}
 	for s := range store.Shard(len(m.shards)) {
 		if r.uses(s) != nil {
@@ -229,7 +249,7 @@ func (m *Merger) surveyAll() {
 
 // survey finds no layers in a shard that cannot be merged.
 func (m *Merger) survey(s store.Shard) *candidate {
-	c := &candidate{planner: planner{busy: m.busyIn(s), now: actor.At(time.Now()), shards: len(m.shards), pressed: m.isPressed(s)}, shard: s}
+	c := &candidate{planner: planner{busy: m.busyIn(s), now: actor.At(time.Now()), shards: len(m.shards), pressed: m.isPressed(s), stalled: m.stalled()}, shard: s}
 	var err error
 	if c.guard, err = m.Hold(s); err != nil {
 		return c
@@ -303,8 +323,11 @@ func (m *Merger) plan(workerPools []*workerPool, start func(job, func(context.Co
 	slices.SortStableFunc(candidates, func(a, b *candidate) int { return len(b.layers) - len(a.layers) })
 	room := m.roomLeft()
 	// Takings wait for the next tick, so that they are few and large, unless there is much to take.
-	taking := m.indexing() && !time.Now().Before(m.takeAt) && (m.ticked || status.Unindexed >= mostTaken)
-	m.ticked = false
+	taking := m.indexing() && (m.ticked || status.Unindexed >= mostTaken)
+	if m.ticked = false; taking && !m.indexFits() {
+		m.stall(errNoRoom)
+		taking = false
+	}
 	for _, workerPool := range workerPools {
 		for workerPool.free > 0 && workerPool.urgency == take && taking {
 			t := m.newTaking(candidates, workerPool.largest, room)
