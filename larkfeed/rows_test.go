@@ -1,7 +1,6 @@
 package larkfeed
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -27,7 +26,7 @@ func BenchmarkRows(b *testing.B) {
 			records := float64(w.total)
 			b.ReportMetric((measure(b).cpu-before.cpu)*1e6/records, "µs/record")
 			b.ReportMetric(float64(s.logged.Load())/records, "logged-B/record")
-			s.settle(b, math.MaxInt64/2)
+			require.NoError(b, s.merger.Index.Settle(b.Context()))
 			require.NoError(b, s.db.Compact(b.Context(), []byte{0}, []byte{0xff}, false))
 			s.settle(b, -1)
 			b.ReportMetric(float64(s.bytes())/records, "kept-B/record")

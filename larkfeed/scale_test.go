@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"math"
 	"runtime"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,12 +20,11 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/sim/repo"
-	"github.com/larkfeed/atmirror/sim/wire"
 )
 
 var (
 	scaleRecords = flag.Float64("scale.records", 16e6, "how many records the scale model loads")
-	scaleShards  = flag.Int("scale.shards", 1, "how many of a node's 64 shards it has")
+	scaleShards  = flag.Int("scale.shards", nodeShards, "how many of a node's 64 shards it has")
 	scalePacks   = flag.Bool("scale.packs", true, "store the records too, and not only Larkfeed's rows")
 )
 
@@ -38,18 +35,19 @@ const (
 
 // BenchmarkScaleModel loads simulated repos into the real store, with Larkfeed's rows and without Raft.
 //
-// It has only some of a node's shards, and that share of the node's memtables, levels and cache. Repos, files and
-// shards are as large as real ones. So one shard of 250M records stands for a node with 16 billion. At each
-// doubling it prints what a record has cost since the last, and what reads would cost in all 64 shards.
-// It first lets the merges end that are due: its few shards take a whole node's load, and fall further behind than a node's.
-// The last line comes after all spare merges, for which a node of that size needs days.
+// At each doubling it lets the merges end that are due, and prints what a record has cost since the last, and then what
+// cold reads cost: their milliseconds, and their reads of the index and of the store. The last line is for an index of one run.
+// BenchmarkRunsAtFullSize in package layers takes those figures on to sizes that no disk here holds.
+//
+// With only some of a node's shards it has that share of the memtables, levels and cache. Repos, files and shards are
+// as large as real ones, so for the store's writes one shard of 250M records stands for a node with 16 billion.
 func BenchmarkScaleModel(b *testing.B) {
 	seed := uint64(time.Now().Unix())
 	w := newWorkload(seed, int64(*scaleRecords))
 	making := w.cpuWithoutAStore(b)
 	s := openModelStore(b, *scaleShards)
 	fmt.Printf("seed %d; making and packing a record and its rows takes %.2f µs, which is left out\n", seed, making)
-	fmt.Println("stands for  records/s  CPU µs  log B  files B  kept B  count ms  search ms  layers")
+	fmt.Println("stands for  records/s  CPU µs  log B  files B  kept B  index B  layers  runs  25 counts           likers              common word         rare word")
 	for _, share := range []int64{16, 8, 4, 2, 1} {
 		before, records, logged := measure(b), w.loaded.Load(), s.logged.Load()
 		s.merger.SpareRate.Store(0)
@@ -57,14 +55,15 @@ func BenchmarkScaleModel(b *testing.B) {
 		took := time.Since(before.at)
 		s.settle(b, -1)
 		after, n := measure(b), float64(w.loaded.Load()-records)
-		fmt.Printf("%9.2fB %10.0f %7.2f %6.0f %8.0f %7.0f %s\n", float64(w.loaded.Load())*nodeShards/float64(*scaleShards)/1e9,
+		fmt.Printf("%9.3fB %10.0f %7.2f %6.0f %8.0f %7.0f %s\n", float64(w.loaded.Load())*nodeShards/float64(*scaleShards)/1e9,
 			n/took.Seconds(), (after.cpu-before.cpu)*1e6/n-making, float64(s.logged.Load()-logged)/n,
-			float64(after.written-before.written)/n, float64(s.bytes())/float64(w.loaded.Load()), w.timeReads(b, s))
+			float64(after.written-before.written)/n, float64(s.bytes())/float64(w.loaded.Load()), w.coldReads(b, s))
 	}
 	before := measure(b)
-	s.settle(b, math.MaxInt64/2)
+	require.NoError(b, s.merger.Index.Settle(b.Context()))
+	s.settle(b, -1)
 	n := float64(w.loaded.Load())
-	fmt.Printf("%10s %34.0f %7.0f %s\n", "at rest", float64(measure(b).written-before.written)/n, float64(s.bytes())/n, w.timeReads(b, s))
+	fmt.Printf("%10s %34.0f %7.0f %s\n", "at rest", float64(measure(b).written-before.written)/n, float64(s.bytes())/n, w.coldReads(b, s))
 }
 
 // usage is what the process has used.
@@ -164,63 +163,4 @@ func (w *workload) cpuWithoutAStore(b *testing.B) float64 {
 		return load(layers.Space{App: modelApp}, draft, func(e atp.Entry) { packer.Add(packs, e) })
 	}))
 	return (measure(b).cpu - before.cpu) * 1e6 / float64(trial.loaded.Load())
-}
-
-// timeReads returns the median milliseconds of one count and of one search, for all of a node's shards. The page
-// cache is warm.
-func (w *workload) timeReads(b *testing.B, s *modelStore) string {
-	r := repo.NewRand(uint64(w.loaded.Load()))
-	sample := func(c repo.Collection) repo.Record {
-		return w.world.Base(0).Record(nil, repo.NewKey(c, 1), 1024*wire.TID(r.Uint64()>>20))
-	}
-	each := func(times int, prepare func() func(store.View)) float64 {
-		var took []time.Duration
-		for range times {
-			read, began := prepare(), time.Now()
-			for shard := range s.shards {
-				s.view(store.Shard(shard), read)
-			}
-			took = append(took, time.Since(began))
-		}
-		slices.Sort(took)
-		return took[times/2].Seconds() * 1e3 * nodeShards / float64(s.shards)
-	}
-	count := each(2000/s.shards, func() func(store.View) {
-		uri := string(sample(repo.Like).Subject)
-		return func(v store.View) {
-			rows := layers.Read([]store.View{v}, modelApp)
-			rows.Sums([][]byte{postKey(nil, likeTag, uri), postKey(nil, repostTag, uri)})
-			require.NoError(b, rows.Close())
-		}
-	})
-	common := strings.Fields("the to and of is in it that you for this my on with but was so just have be not like are we at they all me if what")
-	search := each(max(3, 100/s.shards), func() func(store.View) {
-		first := r.Intn(len(common) - 2)
-		return func(v store.View) { modelSearch(b, v, common[first:][:3]) }
-	})
-	return fmt.Sprintf("%9.2f %10.1f %7d", count, search, s.merger.Status().Most)
-}
-
-// modelSearch is one shard's part in the first page of a search, without reading its 25 posts.
-func modelSearch(b *testing.B, v store.View, wanted []string) {
-	newest := func(word string, others []string) {
-		r, found, unmatched := layers.Range{Prefix: wordPrefix(nil, wordHash(word)), Reverse: true}, 0, 0
-		for _, other := range others {
-			r.With = append(r.With, wordPrefix(nil, wordHash(other)))
-		}
-		rows := layers.Read([]store.View{v}, modelApp)
-		rows.Scanner().Scan(r, func(e layers.IndexEntry, _ store.Shard) bool {
-			if e.DID == "" {
-				unmatched++
-			} else {
-				found++
-			}
-			return found < 4 && unmatched < 250 // what the engine asks of one shard in 64
-		})
-		require.NoError(b, rows.Close())
-	}
-	for _, word := range wanted {
-		newest(word, nil)
-	}
-	newest(wanted[0], wanted[1:])
 }

@@ -26,10 +26,13 @@ import (
 // modelStore does to the store what the shards' leaders and their replicas do between them.
 type modelStore struct {
 	db     *pebble.DB
+	cache  *pebbledb.Cache
 	merger *layers.Merger
 	shards int
 	ids    atomic.Uint64
 	logged atomic.Int64 // bytes that would have gone through the Raft log
+
+	storeFS, indexFS *countingFS
 
 	mu     sync.Mutex
 	stacks []*layers.Stack
@@ -37,9 +40,12 @@ type modelStore struct {
 
 func openModelStore(b *testing.B, shards int) *modelStore {
 	cache := pebbledb.NewScaledCache(int64(nodeShards / shards))
-	db, err := pebbledb.Open(pebbledb.Options{Dir: b.TempDir(), Logger: slog.Default(), Cache: cache})
+	s := &modelStore{shards: shards, cache: cache, storeFS: &countingFS{FS: vfs.Default}, indexFS: &countingFS{FS: vfs.Default}}
+	db, err := pebbledb.Open(pebbledb.Options{Dir: b.TempDir(), FS: s.storeFS, Logger: slog.Default(), Cache: cache})
 	require.NoError(b, err)
-	s := &modelStore{db: db, shards: shards}
+	s.db = db
+	index, err := layers.OpenIndex(db, s.indexFS, b.TempDir(), 1<<30, func(err error) { b.Error(err) })
+	require.NoError(b, err)
 	for shard := range store.Shard(shards) {
 		w := shard.NewWrites()
 		stack, err := layers.Restack(db, w, actor.At(time.Now()))
@@ -56,6 +62,7 @@ func openModelStore(b *testing.B, shards int) *modelStore {
 	}
 	s.merger = &layers.Merger{
 		DB: db, FS: vfs.Default, Dir: b.TempDir(),
+		Index: index, Indexing: func() bool { return true }, OnIndexFailure: func(err error) { b.Error(err) },
 		Hold: func(store.Shard) (layers.Guard, error) { return guard, nil }, OnFailure: func(_ store.Shard, err error) { b.Error(err) },
 	}
 	stopMerging := inBackground(func(ctx context.Context) { s.merger.Run(ctx, shards) })
@@ -63,6 +70,7 @@ func openModelStore(b *testing.B, shards int) *modelStore {
 	b.Cleanup(func() {
 		stopMerging()
 		stopKeeping()
+		index.Close()
 		require.NoError(b, db.Close())
 	})
 	return s
@@ -139,19 +147,15 @@ func (s *modelStore) change(number int, did string, load firstLoad) error {
 	return errors.Join(err, failure)
 }
 
-func (s *modelStore) view(shard store.Shard, fn func(store.View)) {
-	snapshot := s.db.NewSnapshot()
-	defer snapshot.Close()
-	fn(store.View{Shard: shard, Reader: snapshot})
+func (s *modelStore) bytes() uint64 {
+	return pebbledb.DiskBytes(s.db) + uint64(s.merger.Status().IndexBytes)
 }
-
-func (s *modelStore) bytes() uint64 { return pebbledb.DiskBytes(s.db) }
 
 // settle returns once the store has had nothing to do for half a second, given so many bytes a second for spare merges.
 func (s *modelStore) settle(b *testing.B, spareRate int64) {
 	s.merger.SpareRate.Store(spareRate)
 	for busy := []bool{true}; slices.Contains(busy[max(0, len(busy)-7):], true); time.Sleep(100 * time.Millisecond) {
-		busy = append(busy, s.db.Metrics().Compact.NumInProgress > 0 || s.merger.Status().Merges > 0)
+		busy = append(busy, s.db.Metrics().Compact.NumInProgress > 0 || s.merger.Status().Merges+s.merger.Status().Unindexed > 0 || s.indexFS.reads.Swap(0) > 0)
 		require.NoError(b, s.db.Flush())
 	}
 }

@@ -1,0 +1,115 @@
+package layers
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// The sizes are from Larkfeed's BenchmarkScaleModel, and the rates from docs/performance.md.
+const (
+	modelBytesPerRecord, modelCounterShare, modelCounterBytes = 60, 0.2, 16
+	modelTreeShare                                            = 0.004
+	modelTreeCache                                            = 32 << 30 / 20
+	modelLoadRate, modelLiveRate, modelMergeRate              = 850_000, 3_000, 60 << 20 // records, and a worker's bytes, a second
+	modelPosts, modelLikes                                    = 25, 5                    // in a request, and of a post
+)
+
+// BenchmarkRunsAtFullSize plays the real choice of merges on runs that are only sizes. It prints the blocks that
+// the counts of 25 posts would read on a node of 32 GB, if nothing but the trees' cache kept any.
+func BenchmarkRunsAtFullSize(*testing.B) {
+	fmt.Println("records  state                       runs  blocks  rewrites")
+	for _, records := range []float64{24e6, 1e9, 27e9, 70e9} {
+		m := &runModel{}
+		for m.taken < int64(records*modelBytesPerRecord) {
+			m.step(planEvery, modelLoadRate, 0)
+		}
+		m.print(records, "just loaded")
+		for _, phase := range []struct {
+			name     string
+			length   time.Duration
+			requests float64
+		}{{"an hour of 800 requests/s", time.Hour, 800}, {"a day of them", 23 * time.Hour, 800}, {"four days", 72 * time.Hour, 800}} {
+			for end := m.now + phase.length; m.now < end; {
+				m.step(5*time.Second, modelLiveRate, phase.requests)
+			}
+			m.print(records, phase.name)
+		}
+	}
+}
+
+type runModel struct {
+	now            time.Duration
+	runs           []*run
+	merges         [3]*modelMerge // by pool
+	taken, written int64
+}
+
+type modelMerge struct {
+	inputs []*run
+	output *run
+	ends   time.Duration
+}
+
+func runOfSize(bytes int64) *run {
+	r, size := &run{ID: newID(), reads: new(atomic.Int64)}, max(leastPartBytes, bytes/mostParts)
+	for ; bytes > 0; bytes -= size {
+		r.Parts = append(r.Parts, part{Bytes: min(bytes, size)})
+	}
+	return r
+}
+
+func (m *runModel) step(length time.Duration, records, requests float64) {
+	if m.now += length; len(m.runs) < strainedRuns {
+		taking := runOfSize(int64(records * length.Seconds() * modelBytesPerRecord))
+		m.runs, m.taken = append(m.runs, taking), m.taken+taking.bytes()
+	}
+	for _, r := range m.runs {
+		r.reads.Add(int64(requests * length.Seconds() * modelPosts * m.pages(r)))
+	}
+	busy := map[uint64]bool{}
+	for pool, job := range m.merges {
+		if job != nil && job.ends <= m.now {
+			at := slices.Index(m.runs, job.inputs[0])
+			m.runs, m.merges[pool] = slices.Replace(m.runs, at, at+len(job.inputs), job.output), nil
+		} else if job != nil {
+			for _, r := range job.inputs {
+				busy[r.ID] = true
+			}
+		}
+	}
+	for pool, largest := range []int64{quickBytes, 64 * quickBytes, math.MaxInt64} {
+		if m.merges[pool] != nil {
+			continue
+		}
+		inputs := slices.Clone(chooseRuns(m.runs, busy, largest, math.MaxInt64))
+		var size, reads int64
+		for _, r := range inputs {
+			busy[r.ID], size, reads = true, size+r.bytes(), max(reads, r.reads.Load())
+		}
+		if size > 0 {
+			m.merges[pool], m.written = &modelMerge{inputs, runOfSize(size), m.now + time.Duration(float64(size)/modelMergeRate*float64(time.Second))}, m.written+size
+			m.merges[pool].output.reads.Store(reads)
+		}
+	}
+}
+
+// pages is how many of a run's a post's count reads. With a filter, that is mostly if the run has one of its likes.
+func (m *runModel) pages(r *run) float64 {
+	size := float64(r.bytes())
+	if size*modelCounterShare/modelCounterBytes > filteredCounters {
+		return 1
+	}
+	return min(1, 0.02+modelLikes*size/float64(m.taken))
+}
+
+func (m *runModel) print(records float64, state string) {
+	blocks, treeMisses := 0.0, max(0, 1-modelTreeCache/(float64(m.taken)*modelCounterShare*modelTreeShare))
+	for _, r := range m.runs {
+		blocks += modelPosts * m.pages(r) * (1 + treeMisses)
+	}
+	fmt.Printf("%6.3fB  %-26s %5d %7.0f %9.1f\n", records/1e9, state, len(m.runs), blocks, float64(m.written)/float64(m.taken))
+}
