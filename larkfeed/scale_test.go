@@ -61,6 +61,7 @@ func BenchmarkScaleModel(b *testing.B) {
 	}
 	before := measure(b)
 	require.NoError(b, s.merger.Index.Settle(b.Context()))
+	fmt.Printf("the last merge wrote %.0f MB a second\n", float64(s.merger.Status().IndexBytes)/1e6/time.Since(before.at).Seconds())
 	s.settle(b, -1)
 	n := float64(w.loaded.Load())
 	fmt.Printf("%10s %34.0f %7.0f %s\n", "at rest", float64(measure(b).written-before.written)/n, float64(s.bytes())/n, w.coldReads(b, s))

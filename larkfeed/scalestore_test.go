@@ -54,16 +54,18 @@ func openModelStore(b *testing.B, shards int) *modelStore {
 		s.stacks = append(s.stacks, stack)
 		s.apply(w)
 	}
-	var installing sync.Mutex
-	guard := func(fn func() error) error {
-		installing.Lock()
-		defer installing.Unlock()
-		return fn()
+	installing := make([]sync.Mutex, shards)
+	hold := func(shard store.Shard) (layers.Guard, error) {
+		return func(fn func() error) error {
+			installing[shard].Lock()
+			defer installing[shard].Unlock()
+			return fn()
+		}, nil
 	}
 	s.merger = &layers.Merger{
 		DB: db, FS: vfs.Default, Dir: b.TempDir(),
 		Index: index, Indexing: func() bool { return true }, OnIndexFailure: func(err error) { b.Error(err) },
-		Hold: func(store.Shard) (layers.Guard, error) { return guard, nil }, OnFailure: func(_ store.Shard, err error) { b.Error(err) },
+		Hold: hold, OnFailure: func(_ store.Shard, err error) { b.Error(err) },
 	}
 	stopMerging := inBackground(func(ctx context.Context) { s.merger.Run(ctx, shards) })
 	stopKeeping := inBackground(func(ctx context.Context) { cache.Keep(ctx, db) })
