@@ -9,17 +9,17 @@ import (
 	"time"
 )
 
-// The sizes are from Larkfeed's BenchmarkScaleModel, and the rates from docs/performance.md.
+// A record's bytes and the rate of merges are from Larkfeed's BenchmarkScaleModel. The shares are arithmetic.
 const (
-	modelBytesPerRecord, modelCounterShare, modelCounterBytes = 60, 0.2, 16
+	modelBytesPerRecord, modelCounterShare, modelCounterBytes = 54, 0.22, 14
 	modelTreeShare                                            = 0.004
 	modelTreeCache                                            = 32 << 30 / 20
-	modelLoadRate, modelLiveRate, modelMergeRate              = 850_000, 3_000, 60 << 20 // records, and a worker's bytes, a second
-	modelPosts, modelLikes                                    = 25, 5                    // in a request, and of a post
+	modelLoadRate, modelLiveRate, modelMergeRate              = 850_000, 3_000, 130e6 // records, and a worker's bytes, a second
+	modelPosts, modelLikes                                    = 25, 5                 // in a request, and of a post
 )
 
 // BenchmarkRunsAtFullSize plays the real choice of merges on runs that are only sizes. It prints the blocks that
-// the counts of 25 posts would read on a node of 32 GB, if nothing but the trees' cache kept any.
+// the counts of 25 posts would read on a node of 32 GB, if nothing but the trees' cache kept any. For a stretch of time, that is their mean.
 func BenchmarkRunsAtFullSize(*testing.B) {
 	fmt.Println("records  state                       runs  blocks  rewrites")
 	for _, records := range []float64{24e6, 1e9, 27e9, 70e9} {
@@ -27,16 +27,17 @@ func BenchmarkRunsAtFullSize(*testing.B) {
 		for m.taken < int64(records*modelBytesPerRecord) {
 			m.step(planEvery, modelLoadRate, 0)
 		}
-		m.print(records, "just loaded")
+		m.print(records, "just loaded", m.blocks())
 		for _, phase := range []struct {
 			name     string
 			length   time.Duration
 			requests float64
-		}{{"an hour of 800 requests/s", time.Hour, 800}, {"a day of them", 23 * time.Hour, 800}, {"four days", 72 * time.Hour, 800}} {
-			for end := m.now + phase.length; m.now < end; {
+		}{{"first hour, 800 requests/s", time.Hour, 800}, {"first three days", 71 * time.Hour, 800}, {"fourth, 2,500 requests/s", 24 * time.Hour, 2500}} {
+			var sum, steps float64
+			for end := m.now + phase.length; m.now < end; sum, steps = sum+m.blocks(), steps+1 {
 				m.step(5*time.Second, modelLiveRate, phase.requests)
 			}
-			m.print(records, phase.name)
+			m.print(records, phase.name, sum/steps)
 		}
 	}
 }
@@ -106,10 +107,14 @@ func (m *runModel) pages(r *run) float64 {
 	return min(1, 0.02+modelLikes*size/float64(m.taken))
 }
 
-func (m *runModel) print(records float64, state string) {
-	blocks, treeMisses := 0.0, max(0, 1-modelTreeCache/(float64(m.taken)*modelCounterShare*modelTreeShare))
+func (m *runModel) blocks() (blocks float64) {
+	treeMisses := max(0, 1-modelTreeCache/(float64(m.taken)*modelCounterShare*modelTreeShare))
 	for _, r := range m.runs {
 		blocks += modelPosts * m.pages(r) * (1 + treeMisses)
 	}
+	return blocks
+}
+
+func (m *runModel) print(records float64, state string, blocks float64) {
 	fmt.Printf("%6.3fB  %-26s %5d %7.0f %9.1f\n", records/1e9, state, len(m.runs), blocks, float64(m.written)/float64(m.taken))
 }
