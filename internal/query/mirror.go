@@ -49,14 +49,15 @@ const (
 
 // mirrorReads read the repos themselves.
 type mirrorReads struct {
-	record       sizedMethod[RecordRef, atp.Entry]
-	records      sizedMethod[[]RecordRef, []atp.Entry]
-	listRecords  sizedMethod[listRecordsRequest, []atp.Entry]
-	describe     sizedMethod[string, Description]
-	listRepos    *rpc.Method[listReposRequest, []RepoInfo]
-	byCollection *rpc.Method[byCollectionRequest, byCollectionAnswer]
-	export       *rpc.Stream[exportRequest]
-	censuses     *censuses
+	record        sizedMethod[RecordRef, atp.Entry]
+	records       sizedMethod[[]RecordRef, []atp.Entry]
+	listRecords   sizedMethod[listRecordsRequest, []atp.Entry]
+	describe      sizedMethod[string, Description]
+	listRepos     *rpc.Method[listReposRequest, []RepoInfo]
+	byCollection  *rpc.Method[byCollectionRequest, byCollectionAnswer]
+	export        *rpc.Stream[exportRequest]
+	censuses      *censuses
+	recentRecords recentRecords
 }
 
 // RecordRef names a record.
@@ -79,7 +80,7 @@ type listReposRequest struct {
 func (q *Service) registerMirrorReads() mirrorReads {
 	return mirrorReads{
 		record: onRecords(q, "repo.record", slight, func(RecordRef) int { return 1 }, func(v store.View, ref RecordRef, room *room) (atp.Entry, error) {
-			return q.readServedRecord(v, ref, keptCheck(v), room)
+			return q.readServedRecord(v, ref, readStored, keptCheck(v), room)
 		}),
 		records: onRecords(q, "repo.records", costly, func(refs []RecordRef) int { return len(refs) }, q.readRecords),
 		listRecords: onRecords(q, "repo.listRecords", costly, func(r listRecordsRequest) int { return min(r.Limit, batchRecords) },
@@ -103,9 +104,10 @@ func (q *Service) registerMirrorReads() mirrorReads {
 			})
 			return repos, cmp.Or(q.lost(int(v.Shard)), err)
 		}),
-		byCollection: OnReplica(q.views, "repo.byCollection", q.findByCollection),
-		export:       rpc.RegisterStream(q.cluster.Calls(), "repo.export", rpc.AnyReplica, q.serveExport),
-		censuses:     new(censuses),
+		byCollection:  OnReplica(q.views, "repo.byCollection", q.findByCollection),
+		export:        rpc.RegisterStream(q.cluster.Calls(), "repo.export", rpc.AnyReplica, q.serveExport),
+		censuses:      new(censuses),
+		recentRecords: newRecentRecords(),
 	}
 }
 
@@ -151,9 +153,9 @@ func absent(err error) bool {
 	return errors.Is(err, ErrUnknownRepo) || errors.Is(err, ErrInactive) || errors.Is(err, ErrNotLoaded)
 }
 
-func (q *Service) readServedRecord(v store.View, ref RecordRef, checkKept func(collection string) error, room *room) (e atp.Entry, err error) {
+func (q *Service) readServedRecord(v store.View, ref RecordRef, read func(store.View, *actor.State, string) (atp.Entry, error), checkKept func(collection string) error, room *room) (e atp.Entry, err error) {
 	err = q.readCopy(v, ref.DID, func(s *actor.State) (err error) {
-		e, err = v.Record(s.Copy, ref.Path, nil)
+		e, err = read(v, s, ref.Path)
 		return err
 	})
 	if err == nil && e.Record == nil && !e.CID.IsZero() {
@@ -172,7 +174,7 @@ func (q *Service) readRecords(v store.View, refs []RecordRef, room *room) ([]atp
 		if ref.Path == "" {
 			return e, nil
 		}
-		if e, err = q.readServedRecord(v, ref, checkKept, room); absent(err) {
+		if e, err = q.readServedRecord(v, ref, q.calls.recentRecords.read, checkKept, room); absent(err) {
 			return atp.Entry{}, nil
 		}
 		return e, err
