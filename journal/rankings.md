@@ -50,4 +50,5 @@ At 27 billion records the followers' ranking takes five core-minutes, and so is 
 | More of the cores | Every node would pay one core for ever, and still trail by ten minutes. |
 | The engine keeps twice as many leaders, and sums those again | `Top` would no longer be from one moment of each shard, which apps have been promised. |
 | Bound what any other counter can have gained since | Exact, but merges mix new additions with old, and an expiring counter of new follows is a new version of the app. |
+| Read the node's index, and not each shard's layers | No gain: 0.13 to 0.18 s against 0.14, for the follows among 16M records. The index keeps a row for each shard's share. |
 | Larkfeed sums its first 100 leaders for each request (kept) | The ten that it shows have their present counts and order. One is missing only if it has come from below the hundredth place since the ranking. |

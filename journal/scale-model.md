@@ -29,3 +29,30 @@ and the rest from two slopes of Zipf's law with no last word, so that the vocabu
 slopes are our choice, not fitted to real posts.
 
 `outgrow`'s falling rate had been read as the store slowing down. It is the limit that the scenario gives its hosts.
+
+## A whole node
+
+One shard times 64 cannot stand for an index that all shards share. So the model now has all 64 and the real index, and counts the reads of files that a cold request makes. One run, without packs:
+
+| Records | Runs | 25 counts | Likers | A common word | A rare word |
+|---|---|---|---|---|---|
+| 6M | 16 | 56 | 16 | 13 | 16 |
+| 24M | 10 | 80 | 10 | 9 | 10 |
+| The same, merged | 1 | 25 | 1.4 | 0.9 | 1.4 |
+
+A list costs a page in each run. A count does too, unless the run is small enough for a filter. So only the number of runs depends on the size, and that comes from the choice of merges.
+
+| Way to reach 27 billion records | Verdict |
+|---|---|
+| Scale every threshold down | The runs follow the number of takings, which is 65,000 and comes at two a second. |
+| Fit a logarithm to the doublings | The runs rise and fall with each large merge, as above, and small runs have filters that large ones lack. |
+| Play the real `chooseRuns` on sizes alone, with three workers at the measured 130 MB/s (kept) | It takes seconds. It leaves out the page cache, the weekly rewrite, and merges that yield to commits. |
+
+| Blocks for 25 cold counts, modelled | Just loaded | First hour of reads | Fourth day |
+|---|---|---|---|
+| 27 billion, 886c3343 (one shard times 64) | 22,600 | | 2,100 |
+| 27 billion | 605 | 230 | 67 |
+| 70 billion | 711 | 237 | 129 |
+
+The first column is one instant, and moves by a fifth with the rate of merges. Under 2,500 requests a second the model merges the whole index 2.3 times a day, since readers keep paying for it.
+At 24M records it gives 21 runs and 190 blocks where the real one had 10 and 80; the real one had been left to finish its merges.
