@@ -1,6 +1,7 @@
 package larkfeed
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -27,6 +28,7 @@ func BenchmarkRows(b *testing.B) {
 			b.ReportMetric((measure(b).cpu-before.cpu)*1e6/records, "µs/record")
 			b.ReportMetric(float64(s.logged.Load())/records, "logged-B/record")
 			require.NoError(b, s.merger.Index.Settle(b.Context()))
+			s.settle(b, math.MaxInt64/2)
 			require.NoError(b, s.db.Compact(b.Context(), []byte{0}, []byte{0xff}, false))
 			s.settle(b, -1)
 			b.ReportMetric(float64(s.bytes())/records, "kept-B/record")

@@ -36,7 +36,7 @@ const (
 // BenchmarkScaleModel loads simulated repos into the real store, with Larkfeed's rows and without Raft.
 //
 // At each doubling it lets the merges end that are due, and prints what a record has cost since the last, and then what
-// cold reads cost: their milliseconds, and their reads of the index and of the store. The last line is for an index of one run.
+// cold reads cost: their milliseconds, and their reads of the index and of the store. The last line is for an index of one run, after all spare merges.
 // BenchmarkRunsAtFullSize in package layers takes those figures on to sizes that no disk here holds.
 //
 // With only some of a node's shards it has that share of the memtables, levels and cache. Repos, files and shards are
@@ -62,7 +62,7 @@ func BenchmarkScaleModel(b *testing.B) {
 	before := measure(b)
 	require.NoError(b, s.merger.Index.Settle(b.Context()))
 	fmt.Printf("the last merge wrote %.0f MB a second\n", float64(s.merger.Status().IndexBytes)/1e6/time.Since(before.at).Seconds())
-	s.settle(b, -1)
+	s.settle(b, math.MaxInt64/2)
 	n := float64(w.loaded.Load())
 	fmt.Printf("%10s %34.0f %7.0f %s\n", "at rest", float64(measure(b).written-before.written)/n, float64(s.bytes())/n, w.coldReads(b, s))
 }
