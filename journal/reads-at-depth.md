@@ -22,3 +22,12 @@ So a page of likers looks for its post's text, and seldom finds one. `repos.lang
 
 Each kind gets eight trials of a second. The first search went down without a floor after one bad second, and ended at one request a trial. A near miss is now tried again, and the search stops at a quarter of its first rate.
 The highest rate that passed is a little lucky, for both builds alike.
+
+## The index against 886c3343
+
+Three runs each, in turn, on 32 cores; `docs/performance.md` has the rates. 886c3343 met the p99 in one of its fifteen searches, so a ratio exists only for the most that was answered: for cold counts 57, 23 and **3.8** times, and over 45 for lists.
+The third run of the new build had a busy host, whose cores waited 131 s. Its load cost 1.62 times the CPU, against 1.28 and 1.26. The old build's lists were tried only at 100 and 25 a second, so 25 is a floor's figure; they cost 100 to 240 ms of CPU each.
+One of its runs failed the scenario's own limit, with data only 3.65 times its memory.
+
+The limit follows the data, so the new build was allowed more memory. It used the same 1.5 GB. Its cold counts read almost no blocks, since the counters' pages fit what cache there is: at this size they measure CPU.
+Trials of counts that read more blocks than usual stalled for 0.3 to 0.5 s, which we take for merges of runs and did not trace.

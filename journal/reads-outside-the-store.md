@@ -22,3 +22,15 @@ A node that lacks some shards sends other nodes the keys of all the sums that ha
 
 These are counters in memory. One that is not costs a lookup on each of about five nodes, and so gains nothing from more of them.
 Lists are not batched: their answers are large, and each is charged to its client.
+
+## Texts
+
+With the index, fetching 25 posts was a third to a half of a search: a state, a missing row, a pack's block and its decompression for each. Records that batches have lately read are now kept by their repo's root, so none can be out of date.
+Its gain was not measured by itself: the runs at full size all had it.
+
+Skipping the row for a repo whose state counts none was left: a wrong count there would be a wrong answer.
+
+## What is left
+
+- A page of likers allocates 400 KB, half of it in copies of its request for each shard. Collections of garbage then seem to set the p99: slow requests came in bunches, three seconds apart.
+- **A flood of searches now collapses a node.** With the index, `serve.toml` answered 190 a second, and commits lagged by 3.2 s, in one run. Our reading: admission refuses only while reads wait for turns, and most of a search's time is no longer in one.
