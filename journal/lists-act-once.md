@@ -19,7 +19,7 @@ A flag in the layout would hold up every node until the one with the list came b
 - An import (lists-1). We first meant to have every import ask before it purges a served account. That would break each scheduled import, and no header says whether a mirror is that old.
   But the change log notes of each load whether the account had been gone. An undated line for such an account is refused, unless a row says who let it in. An account that was deleted and came back is refused too, which costs one date.
   That missed the commonest case: an account that the founding list had kept from ever being loaded. So in a shard that took a list in those days, every undated line about a loaded account or a host is refused unless it is in force.
-  In other old mirrors an early `unhide` leaves nothing either. So this program marks each shard that it raises from below version 6 as if it had taken a list (`store.NoEarlyList`), which needs no new field.
+  In other old mirrors an early `unhide` leaves nothing either. So this program marks each shard that it raises from below version 6 as if it had taken a list (`Header.EarlyList`), which needs no new field.
   Such a mirror asks for a date on each line about a loaded account, for good. A mirror that the fifth release raised, and that never had a list, has no trace of its age, and stays open. See [the test](finds/growth-orders.md).
 
 **A list that comes back.** A line that is deleted after its lifting, and added again, gives the old digest. Nodes may have different lists, so the shards cannot tell which is the later.

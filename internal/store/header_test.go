@@ -19,3 +19,11 @@ func TestStoredFieldsHaveKeysOfTheirOwn(t *testing.T) {
 		}
 	}
 }
+
+// A replica answers before the first leader of this program has written its header.
+func TestAnEarlyShardIsKnownBeforeItIsRaised(t *testing.T) {
+	for format, want := range map[int]bool{0: false, 1: true, 5: true, 6: false, 7: false} {
+		require.Equal(t, want, (&Header{Format: format}).EarlyList() != 0, format)
+	}
+	require.EqualValues(t, 77, (&Header{Format: 5, Excluded: 77}).EarlyList())
+}

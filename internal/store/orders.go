@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // From version.Sixth on, the last order for each key has a row. An exclusion that has none counts as the earliest order.
@@ -35,8 +36,16 @@ func decodeOrder(name string, value []byte) (orders.Order, error) {
 	return orders.Order{Status: orders.Status(value[8:]), Name: name, Place: orders.Place(binary.BigEndian.Uint64(value))}, nil
 }
 
-// NoEarlyList is [Header.Excluded] in a shard from before version.Sixth that took no list. Any digest there shows that liftings may have left no row.
-const NoEarlyList = 1
+// noEarlyList is [Header.Excluded] in a shard from before version.Sixth that took no list.
+const noEarlyList = 1
+
+// EarlyList is [Header.Excluded] as a leader will save it: a replica can be read before that. Any digest shows that liftings may have left no row.
+func (h *Header) EarlyList() uint64 {
+	if h.Excluded == 0 && h.Format != 0 && h.Format < version.Sixth {
+		return noEarlyList
+	}
+	return h.Excluded
+}
 
 // TakenList is the order which says that the mirror has taken a list.
 func TakenList(digest uint64) orders.Order {
@@ -91,7 +100,7 @@ func (v View) Returned(list []orders.Order) (returned []orders.Order, _ error) {
 		return nil, err
 	}
 	for _, o := range list {
-		if may, err := v.mayBeLifted(o, h.Excluded != 0); err != nil {
+		if may, err := v.mayBeLifted(o, h.EarlyList() != 0); err != nil {
 			return nil, err
 		} else if may {
 			returned = append(returned, o)
