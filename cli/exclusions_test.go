@@ -69,6 +69,7 @@ func TestAListOfExclusionsIsReadAsPeopleSaveIt(t *testing.T) {
 		"ticket,status,did\n#1,erased," + alice:                  "line 2: this may be a comment",
 		"status,did\nblocked," + alice + ",https://pds.example":  "is not a status and one name",
 		"blocked,https://a.example,https://b.example":            "is not a status and one name",
+		"status,did,host\nblocked,,https://pds.example":          "line 2: the name is not in column 2",
 		"erased,https://pds.example":                             "is not a did:plc",
 		"blocked,pds.example":                                    "with its https://",
 		"blocked,https://pds.example/about":                      "only a scheme, a name and a port",
@@ -82,6 +83,18 @@ func TestATimeMayHaveASpace(t *testing.T) {
 	list, err := readExclusions(listFile(t, exportedTitle+"\nerased,did:web:a.test,2027-01-31 12:00:00Z\n"))
 	require.NoError(t, err)
 	require.Equal(t, "2027-01-31T12:00:00.000000Z", list.Orders[0].Place.String())
+}
+
+func TestTheTitleOfTheTimesMayBeWrittenAsWords(t *testing.T) {
+	const rows = "\nerased,did:web:a.test,2027-01-31T12:00:00Z\n#unblocked,did:web:b.test,2027-01-31T13:00:00Z\n"
+	want, err := readExclusions(listFile(t, exportedTitle+rows))
+	require.NoError(t, err)
+	require.Len(t, want.Orders, 2)
+	for _, title := range []string{"Ordered At", "ordered-at", "orderedAt"} {
+		got, err := readExclusions(listFile(t, "Status,Name,"+title+rows))
+		require.NoError(t, err)
+		require.Equal(t, want, got, title)
+	}
 }
 
 func TestNoRowOfExclusionsIsDroppedOrTakenForAnother(t *testing.T) {

@@ -99,7 +99,9 @@ func (f *exclusionsFile) takeRow(cells []string, comma rune) error {
 	if isStatus(name) {
 		status, name = name, status
 	}
-	if name == "" || slices.ContainsFunc(words(cells[min(f.count, len(cells)):]...), isName) {
+	if name == "" && isStatus(status) && slices.ContainsFunc(words(cells...), isName) {
+		return fmt.Errorf("the name is not in column %d: put all accounts and hosts in that one column", f.name+1)
+	} else if name == "" || slices.ContainsFunc(words(cells[min(f.count, len(cells)):]...), isName) {
 		return fmt.Errorf("%.80q is not a status and one name", strings.Join(words(cells...), " "))
 	} else if !isStatus(status) {
 		return fmt.Errorf("%.40q is not erased, untracked or blocked, and this is no row of titles with status and name", status)
@@ -107,12 +109,15 @@ func (f *exclusionsFile) takeRow(cells []string, comma rune) error {
 	return f.add(orders.Status(strings.ToLower(status)), name, cellAt(cells, f.place))
 }
 
+// wordJoiners lets "Ordered at" pass for ordered_at. As a column of notes it would drop every time, and every lifting.
+var wordJoiners = strings.NewReplacer("_", "", "-", "", " ", "")
+
 // columnsOf reads a row as titles. An entry has none.
 func columnsOf(cells []string, comma rune) columns {
 	find := func(titles ...string) int {
 		for _, title := range titles {
 			for i := range cells {
-				if strings.EqualFold(cellAt(cells, i), title) && !slices.ContainsFunc(cells, isStatus) && !slices.ContainsFunc(words(cells...), isName) {
+				if strings.EqualFold(wordJoiners.Replace(cellAt(cells, i)), wordJoiners.Replace(title)) && !slices.ContainsFunc(cells, isStatus) && !slices.ContainsFunc(words(cells...), isName) {
 					return i
 				}
 			}
