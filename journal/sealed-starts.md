@@ -73,24 +73,32 @@ Refusing the copy does not help: at its original's address it is a reboot too. N
 
 ## A reboot beside a lost disk
 
-A wipe that overlapped another machine's reboot waited for `trust-disk` with all nodes up, since the rebooted disk was unproven.
+A wipe that overlaps another machine's reboot waits for `trust-disk` with all nodes up, since the rebooted disk is unproven. We built a rule that goes on there, and **took it out again**. Its code and tests are in `sealed-starts-believed-reboots.patch`.
 
 No rule can always go on there and always wait for an old disk. Let A be cut off, B and C confirm a write, and C be wiped. B on a copy from before that write leaves the same three disks as a plain reboot would, had the write never been made.
 
 | Option | |
 |---|---|
-| Wait, as before | One lost disk needs an operator. |
-| Believe every disk that is not empty | Within the guarantee, but it silently gives up every case of an old disk beside a lost one. |
+| **Wait** | Kept. One lost disk beside a reboot needs an operator, whose `trust-disk` loses nothing if the disk was current. |
+| Believe every disk that is not empty | It silently gives up every case of an old disk beside a lost one. |
 | Leave a mark on the disk at a clean stop | It is copied with the disk, and a power cut leaves none. |
 | Have peers remember each disk's count of syncs | New messages, and the count means nothing once an old disk has run for a while. |
-| **Believe it once it has heard every voter, unless something shows it to be old** | Chosen (`old.go`). |
+| Believe it once it has heard every voter, unless something shows it to be old | Built, and reverted. See below. |
+| The same, and tell consumers as `trust-disk` does | Not built. Readers would still be served accounts whose hiding was lost, also if the empty disk was only a volume that had failed to mount. Tap would still need an operator. |
 
-Three things show it: a later seal on its machine, a later run that a peer has met, and an entry that all replicas had, which heartbeats already name. The first two are noted on the disk, so that another reboot does not clear them.
-The node judges itself and says so in its answers. If each hearer judged, the empty node could act on B's answer before A's evidence had come.
-A leader may commit what it has not stored, so "all replicas have it" now stops at what the leader has applied. Otherwise its power cut would look like an old disk.
+In the rule that was built, three things showed a disk to be old: a later seal on its machine, a later run that a peer had met, and an entry that all replicas had, which heartbeats already name. The first two were noted on the disk, so that another reboot did not clear them.
+The node judged itself and said so in its answers. If each hearer judged, the empty node could act on B's answer before A's evidence had come.
+A leader may commit what it has not stored, so "all replicas have it" had to stop at what the leader had applied. Otherwise its power cut looked like an old disk.
+It passed 500 walks of each size with reboots at any time, and 20 recorded runs (`finds/growth-record.md`).
 
-**The price** is the story above, which used to wait: two bad disks of three, the old one on a machine without its seal, and the third node without news of it since the copy. It has none if it was cut off, or if it has rebooted too and the copy is from B's last run.
-Two old disks were never detected either. `TestALostDiskBesideAnOldOneLosesAWriteOnlyIfNothingShowsItToBeOld` has each case.
+**What it lost.** A shard lost every write that only B and C had, if C started empty and B on an earlier copy after a reboot or on another machine, and:
+
+- the copy was made after A last heard of B, as when A was cut off, paused or down; or
+- A had restarted since, which clears what it knew of the logs, and the copy was from B's last run; or
+- A had lost its vote. Then nobody was asked but the empty node, so a copy of any age from the pair's time passed.
+
+The first and the last were tried on real nodes (`internal/cluster/cases/old_beside_lost.py`, and with `--pair`). Each lost 20 of 20 confirmed orders to hide. The accounts were served, status named no loss, and a consumer without a cursor went on, where `trust-disk` stops it.
+Our wrong guess was that this was an acceptable price, being two bad disks of three. But only one of them is old, and the last release waited there. `TestAnOldDiskBesideALostOneWaits` holds that now.
 
 ## A hearing that a crash forgot
 
@@ -103,9 +111,7 @@ Two other tests failed there only because a greeting's timeout had passed: 85 of
 
 `walkmodel_test.go` now has a spare node, moves, seals, machines that go back with their seals, copies that run beside their originals, and empty disks. After each walk the group must commit with all up, and after each of four stops.
 
-Reboots come at any time, and two more stops put one or all of them beside wipes. An old disk beside a lost one is one that its machine's seal shows. 500 walks of each size and kind passed so, with all six stops.
-
-Before that, 6,000 walks of 500 steps for each of three and five voters kept every write, and committed with all up. So did as many with a lost disk beside an old one, where the group may wait. The four stops run after the first 100 walks of each size.
+6,000 walks of 500 steps for each of three and five voters kept every write, and committed with all up. So did as many with a lost disk beside an old one, where the group may wait. The four stops run after the first 100 walks of each size.
 The first such run had 14 failures:
 
 | Failures | Cause |

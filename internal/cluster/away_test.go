@@ -165,6 +165,11 @@ func TestFiveCopiesLoseADiskWhileTwoAreDown(t *testing.T) {
 			s.Nodes[2].Wipe()
 			s.requireNoWrite()
 			s.StartAll()
+			if powerCut {
+				s.awaitProblem("may lack confirmed writes")
+				_, err := s.Nodes[0].TrustDisks(s.Context())
+				require.NoError(t, err)
+			}
 			s.write(0, 10) // The first has the key of the write that was not confirmed, which may have been kept.
 			s.AwaitBalance()
 			s.requireAll(0, 2, 4)

@@ -99,42 +99,14 @@ func TestARestartAndAWipeMayOverlap(t *testing.T) {
 	})
 }
 
-func TestARebootAndAWipeMayOverlap(t *testing.T) {
-	t.Parallel()
-	for _, copies := range []int{3, 5} {
-		for _, all := range []bool{false, true} {
-			runInVirtualTime(t, fmt.Sprint(copies, " copies, all reboot: ", all), func(t *testing.T) {
-				s := startStore(t, clustertest.Options{Nodes: copies, Configure: func(_ *clustertest.Node, cfg *cluster.Config) { cfg.Replicas = copies }})
-				lagging, rebooted, wiped := s.Nodes[:copies/2], s.Nodes[copies/2], s.Nodes[copies/2+1:]
-				for _, n := range lagging {
-					s.Isolate(n)
-				}
-				s.write(rebooted.Index, 20) // Only the rebooted disk will have these.
-				rebooted.CutPower()
-				for _, n := range wiped {
-					n.Wipe()
-				}
-				for _, n := range lagging {
-					if all {
-						n.CutPower()
-					}
-				}
-				s.Heal()
-				s.StartAll()
-				s.write(0, 10)
-				s.AwaitBalance()
-				s.requireAll(0, 1, 2)
-			})
-		}
-	}
-}
-
 func TestAnOldDiskBesideALostOneWaits(t *testing.T) {
 	t.Parallel()
 	for name, evidence := range map[string]struct {
 		copied, ended func(*store, *clustertest.Node)
 	}{
 		"its machine has a later seal": {func(*store, *clustertest.Node) {}, func(_ *store, b *clustertest.Node) { b.Kill() }},
+		// All three disks are as after a plain reboot, had the last writes not been made.
+		"nothing shows it to be old": {func(s *store, _ *clustertest.Node) { s.Isolate(s.Nodes[0]) }, func(_ *store, b *clustertest.Node) { b.CutPower() }},
 		"a peer has met a later run": {
 			func(s *store, b *clustertest.Node) { b.Kill(); b.Start(); s.AwaitBalance() },
 			func(s *store, b *clustertest.Node) { b.CutPower(); s.Nodes[0].CutPower() },
@@ -219,17 +191,12 @@ func TestStatusNamesEachWaitAndItsCures(t *testing.T) {
 			func(b, c *clustertest.Node, _ *store) { b.Kill(); c.Kill() }, "have lost most of their voters, and wait for %[3]s",
 			[]func(*store){start, func(s *store) { s.recover(s.Nodes[1].Addr, s.Nodes[2].Addr) }},
 		},
-		"a lost disk and an old one": {
-			func(b, c *clustertest.Node, s *store) {
-				old := b.CopyDisk()
-				s.write(0, 10)
-				s.requireAll(0)
-				b.Kill()
-				b.FS, unmounted = old, c.FS
-				c.Wipe()
-				s.StartAll()
-			}, "may lack confirmed writes, which no other node is known to have: put the lost disks back",
-			[]func(*store){trust, func(s *store) { s.Nodes[2].Kill(); s.Nodes[2].FS = unmounted; s.StartAll() }},
+		"a lost disk and a loss of power": {
+			func(b, c *clustertest.Node, s *store) { b.CutPower(); c.Wipe(); s.StartAll() }, "may lack confirmed writes", []func(*store){trust},
+		},
+		"a missing disk and a loss of power": {
+			func(b, c *clustertest.Node, s *store) { b.CutPower(); unmounted = c.FS; c.Wipe(); s.StartAll() }, "put the lost disks back",
+			[]func(*store){func(s *store) { s.Nodes[2].Kill(); s.Nodes[2].FS = unmounted; s.StartAll() }},
 		},
 	} {
 		for i, cure := range wait.cures {

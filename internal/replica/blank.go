@@ -10,7 +10,7 @@ import (
 // An empty disk may take the id of a node whose disk is lost, and with it that node's votes. It is then the oldest
 // possible copy of that disk, and hears every voter like any other (doubt.go). Two things are added:
 //
-//   - It says that it is blank, and a group waits if most of its voters are blank or old (old.go).
+//   - It says that it is blank, and a group waits if most of its voters are blank or might be old.
 //   - It votes only once it has a copy, which it takes without a leader if need be.
 
 // blankFile has that id, until every replica has caught up.
@@ -78,19 +78,19 @@ func (g *group) sure() bool {
 
 func (g *group) blank() bool { return g.host.blank.Load() && !g.sure() }
 
-// mostlyBlank reports whether some write may have been acknowledged only by disks that are lost or old.
+// mostlyBlank reports whether some write may have been acknowledged only by disks that are lost, or may be old.
 func (g *group) mostlyBlank() bool {
 	self, m := g.host.id, g.latestMembers()
 	if m.Since == g.members.Since && g.host.soleVoter(m.allVoters()) {
 		return false // A recovery has put the group here.
 	}
 	blank := func(node uint64) bool { return node == self && g.blank() || g.doubt.standings[node].blank }
-	doubted := func(node uint64) bool {
+	unsure := func(node uint64) bool {
 		s, answered := g.doubt.standings[node]
-		return node == self && !g.credible() || answered && !s.credible
+		return node == self && !g.sure() || answered && !s.sure
 	}
 	return !g.host.trusted.Load() && slices.ContainsFunc([][]uint64{m.Voters, m.Outgoing}, func(voters []uint64) bool {
-		return slices.ContainsFunc(voters, blank) && members{Voters: voters}.quorum(doubted)
+		return slices.ContainsFunc(voters, blank) && members{Voters: voters}.quorum(unsure)
 	})
 }
 

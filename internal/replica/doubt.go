@@ -61,22 +61,20 @@ type standing struct {
 	Forgot  bool // its log was damaged, and it has not caught up since
 	Commit  raftlog.Position
 
-	// These travel beside it. See blank.go and old.go.
-	blank, credible bool
-	allHad          uint64
+	blank, sure bool // see blank.go; they travel as marks
 }
 
 const (
 	markBlank = 1 << iota
-	markCredible
+	markSure
 )
 
 func (s standing) marks() (marks uint64) {
 	if s.blank {
 		marks |= markBlank
 	}
-	if s.credible {
-		marks |= markCredible
+	if s.sure {
+		marks |= markSure
 	}
 	return marks
 }
@@ -210,7 +208,7 @@ func (g *group) askNode(node uint64) {
 }
 
 func (g *group) standing() standing {
-	return standing{Term: g.hard.Term, Last: g.last, Members: g.members, Forgot: g.forgot(), Commit: g.lastCommitted(), blank: g.blank(), credible: g.credible(), allHad: g.allHad}
+	return standing{Term: g.hard.Term, Last: g.last, Members: g.members, Forgot: g.forgot(), Commit: g.lastCommitted(), blank: g.blank(), sure: g.sure()}
 }
 
 // answer tells a peer where this replica stands, even while it is in doubt itself: otherwise nodes
@@ -247,8 +245,7 @@ func (g *group) told(m *pb.Message) {
 	if g.doubt.over {
 		return
 	}
-	s.blank, s.credible, s.allHad = m.GetRejectHint()&markBlank != 0, m.GetRejectHint()&markCredible != 0, m.GetCommit()
-	g.host.old.hearOfRun(Incarnation{m.GetTerm(), m.GetLogTerm()})
+	s.blank, s.sure = m.GetRejectHint()&markBlank != 0, m.GetRejectHint()&markSure != 0
 	before, _ := g.toHear()
 	if first := g.doubt.standings[m.GetFrom()]; first.Run == s.Run && (first.Vouched || !s.Vouched) {
 		if s.Vouched = first.Vouched; first.Last.Before(s.Last) {
@@ -366,7 +363,7 @@ func (g *group) checkHeartbeat(m *pb.Message) {
 	if m.GetTerm() < g.hard.Term {
 		return
 	}
-	g.noteReplicated(m.GetIndex())
+	g.replicated.Store(m.GetIndex())
 	claim := raftlog.Position{Term: m.GetTerm(), Index: m.GetCommit()}
 	covers := func(p raftlog.Position) bool { return p.Term == claim.Term && p.Index >= claim.Index }
 	switch {

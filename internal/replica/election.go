@@ -76,7 +76,7 @@ func (g *group) tickLeader(now int64, quiet, beat bool) (stillQuiet bool) {
 		g.step(local(pb.MsgCheckQuorum, 0))
 		return false
 	}
-	replicated, strained := g.applied.Index, false // A leader may commit what it has yet to store, but does not apply that.
+	replicated, strained := g.hard.Commit, false
 	for node, pr := range g.followers() {
 		replicated = min(replicated, pr.Match)
 		p := h.peer(node)
@@ -92,17 +92,12 @@ func (g *group) tickLeader(now int64, quiet, beat bool) (stillQuiet bool) {
 			g.node.ReportSnapshot(node, raft.SnapshotFailure) // So that it is offered again.
 		}
 	}
-	g.noteReplicated(replicated)
+	g.replicated.Store(replicated)
 	g.strained.Store(strained)
 	if quiet = !g.shedLead(now) && quiet && !g.transferring(); !quiet || beat {
 		g.node.Tick()
 	}
 	return quiet
-}
-
-func (g *group) noteReplicated(index uint64) {
-	g.replicated.Store(index)
-	g.allHad = max(g.allHad, index)
 }
 
 func (g *group) tickFollower(now int64) {

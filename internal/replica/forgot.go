@@ -130,8 +130,7 @@ func (h *Host) adoptStoredGroups() error {
 func (h *Host) checkCopies() {
 	statuses := h.Statuses()
 	h.log.SetBackedUp(len(statuses) > 0 && !slices.ContainsFunc(statuses, func(s Status) bool { return h.soleVoter(s.Voters) }))
-	caughtUp := !slices.ContainsFunc(statuses, func(s Status) bool { return !s.Trusted })
-	if h.saveOld(caughtUp); !caughtUp {
+	if slices.ContainsFunc(statuses, func(s Status) bool { return !s.Trusted }) {
 		return
 	}
 	h.healed(&h.blank, blankFile, "this node has all that the disk before it had")

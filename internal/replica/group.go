@@ -67,7 +67,6 @@ type group struct {
 	changingAt    uint64            // the last change of members that this replica proposed
 	membersDue    uint64            // the commit index when a change of members last entered the log
 	appliedBy     map[uint64]uint64 // each follower's applied, as of its last answer to a heartbeat
-	allHad        uint64            // the highest that replicated has been
 	hollow        bool
 	fetch         *fetch
 	fetchFailures int  // in a row; it belongs to fetch
@@ -158,7 +157,7 @@ func (g *group) load() error {
 	g.applying, g.applier.state = g.applied.Index, state
 	g.appliedTo.Store(g.applied.Index)
 	g.applier.index.Store(state.Index)
-	g.role, g.leader, g.stale, g.allHad = raft.StateFollower, 0, true, 0
+	g.role, g.leader, g.stale = raft.StateFollower, 0, true
 	g.node, err = raft.NewRawNode(&raft.Config{
 		ID: g.host.id, Storage: storage{g.log, g}, Applied: g.applied.Index, Logger: raftLogger,
 		ElectionTick: quorumTicks, HeartbeatTick: 1, PreVote: true, CheckQuorum: true,

@@ -60,7 +60,6 @@ type Host struct {
 
 	probed    syncx.Broadcast // fires when a probe is answered, and at every tick
 	roster    roster
-	old       oldness
 	seal      seal
 	gauges    gauges
 	fitness   fitnessGauge
@@ -112,7 +111,7 @@ func Open(cfg Config) (_ *Host, err error) {
 }
 
 func (h *Host) load() error {
-	if err := errors.Join(h.readBlank(), h.readOld()); err != nil {
+	if err := h.readBlank(); err != nil {
 		return err
 	}
 	id, unclaimed, err := loadIdentity(h.cfg)

@@ -76,7 +76,6 @@ func (h *Host) loadRoster(empty bool) error {
 	if err != nil {
 		return err
 	}
-	h.old.lastRun.Store(new(of[h.id]))
 	// The clock only makes it likely that an old disk outranks its later runs at the first try.
 	run := Incarnation{max(of[h.id].Rank+1, uint64(max(0, time.Now().UnixMilli()))), h.boot}
 	if !empty {
@@ -124,8 +123,7 @@ func (h *Host) tell(group uint16, question *pb.Message, s standing) {
 	s.Run = h.Incarnation(h.id)
 	answer := &pb.Message{Type: msgTell.Enum(), To: question.From, Index: question.Index, Context: encode(s)}
 	if h.cfg.Sealing != nil && h.cfg.Sealing() {
-		earlier := h.old.earlierRun(question.GetFrom())
-		answer.RejectHint, answer.Commit, answer.Term, answer.LogTerm = new(s.marks()), &s.allHad, &earlier.Rank, &earlier.Boot
+		answer.RejectHint = new(s.marks())
 	}
 	r.savedMu.Lock()
 	defer r.savedMu.Unlock()
@@ -153,9 +151,6 @@ func (h *Host) Pin(node uint64, run Incarnation) {
 	case !h.Incarnation(node).Before(run):
 		return
 	case node != h.id:
-		if was := h.Incarnation(node); was.Boot != run.Boot {
-			h.old.earlier.Store(node, was)
-		}
 	case !r.settled.Load():
 		run = Incarnation{run.Rank + 1, h.boot}
 		h.breakSeal(run)

@@ -70,7 +70,6 @@ func (h *Host) continueRun(of map[uint64]Incarnation) (run Incarnation, sealed b
 	if own := of[h.id]; !slices.Contains(old.Past, own.Boot) || own.Rank > old.Run.Rank || old.Run.Boot > math.MaxUint64-1<<33 ||
 		raftlog.Syncs(h.cfg.FS, h.cfg.Dir) < counts.syncs || h.countPins(of) < counts.pins {
 		h.cfg.Logger.Warn("this disk is not as the last run on this machine left it, so its replicas hear every voter before they take part")
-		h.old.shown.Store(true)
 		return run, false
 	}
 	if len(old.Past) > maxPast {
@@ -132,7 +131,6 @@ func (h *Host) countInSeal(count *uint64, now uint64) {
 
 // breakSeal is for a disk that turns out to have forgotten something. The run goes on under a new rank.
 func (h *Host) breakSeal(run Incarnation) {
-	h.old.shown.Store(true)
 	h.editSeal(func(s *seal) {
 		s.Run = run
 		s.dropClaim()

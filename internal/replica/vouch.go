@@ -174,7 +174,6 @@ func (h *Host) giveUpClaim(rival bool) {
 			s.Run = run
 			if s.dropClaim(); rival {
 				clear(s.Groups)
-				h.old.shown.Store(true)
 			}
 		}
 	})

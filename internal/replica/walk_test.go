@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"flag"
 	"maps"
 	"math/rand/v2"
@@ -16,9 +15,6 @@ var modelWalks = flag.Int("model.walks", 100, "how many random walks the larger 
 
 // tick is what a node does by itself from time to time.
 func (w *walk) tick(n *walkNode) {
-	if !n.inDoubt() {
-		n.blank, n.old, n.lastRun = false, false, n.pins[n.id]
-	}
 	w.broadcast(n, (*walk).introduced)
 	if n.inDoubt() || !n.leads && n.members().joint() {
 		w.broadcast(n, (*walk).asked)
@@ -38,8 +34,6 @@ func (w *walk) crash(id uint64) {
 	}
 }
 
-func (w *walk) reboot(id uint64) { w.start(id, w.nodes[id].walkDisk, nil, true) }
-
 func (w *walk) wipe(id uint64) {
 	w.start(id, walkDisk{term: 1, log: w.committed[:1], commit: 1, blank: true}, nil, true)
 }
@@ -48,7 +42,7 @@ func (w *walk) wipe(id uint64) {
 type wanderer struct {
 	*walk
 	rng *rand.Rand
-	// overlaps lets a disk be lost while another is old, and its machine has a later seal. The group may then wait for ever.
+	// overlaps lets a disk be lost while another is old, after which the group may wait for ever.
 	overlaps bool
 
 	disks  map[uint64][]walkDisk
@@ -63,9 +57,9 @@ func (w *wanderer) spares(id uint64, wiping bool) bool {
 	for _, other := range w.ids {
 		n := w.nodes[other]
 		w.old[other] = w.old[other] && (n.inDoubt() || n.shutOut)
-		lost := n.blank && n.inDoubt()
+		lost := n.blank && !n.sure()
 		outranked := slices.ContainsFunc(w.ids, func(peer uint64) bool { return n.pins[other].Before(w.nodes[peer].pins[other]) }) // It will lose its seal.
-		if other != id && (w.old[other] || w.parked != nil && w.parked.id == other || !w.overlaps && (outranked || lost || n.old)) && (!w.overlaps || !wiping && !lost || w.parked != nil) {
+		if other != id && (w.old[other] || w.parked != nil && w.parked.id == other || !w.overlaps && (outranked || !n.sure())) && (!w.overlaps || !wiping && !lost || w.parked != nil) {
 			bad++
 		}
 	}
@@ -80,9 +74,6 @@ func (w *wanderer) harm(n *walkNode) {
 	case roll < 4 && (!twin || w.spares(id, false)):
 		w.ended[id], w.old[id] = append(w.ended[id], *n), w.old[id] || twin
 		w.crash(id)
-		return
-	case roll == 7 && !twin && !n.shutOut:
-		w.start(id, n.walkDisk, nil, byClock)
 		return
 	case roll < 6 && twin && (!w.old[id] || w.overlaps):
 		w.nodes[id], w.parked = w.parked, n
@@ -101,15 +92,14 @@ func (w *wanderer) harm(n *walkNode) {
 		w.parked = n
 		fallthrough
 	default:
-		old := w.start(id, w.disks[id][w.rng.IntN(len(w.disks[id]))], nil, byClock)
-		old.old = old.old || w.overlaps
+		w.start(id, w.disks[id][w.rng.IntN(len(w.disks[id]))], nil, byClock)
 	}
 	if w.old[id] = true; w.rng.IntN(2) == 0 { // It comes back on the other side.
 		w.apart = slices.DeleteFunc(slices.Clone(w.ids), func(other uint64) bool { return other == id || !w.reaches(id, other) })
 	}
 }
 
-// wander makes random steps. Fewer than half of the disks are old, lost or copied at one time, but crashes and reboots come at any time.
+// wander makes random steps. Fewer than half of the disks are old, lost or copied at one time, but crashes come at any time.
 func (w *walk) wander(seed uint64, overlaps bool) {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	faults := &wanderer{walk: w, rng: rng, overlaps: overlaps, disks: map[uint64][]walkDisk{}, ended: map[uint64][]walkNode{}, old: map[uint64]bool{}}
@@ -230,22 +220,6 @@ var walkStops = map[string]func(w *walk, b uint64, rest []uint64) (away []uint64
 		w.crash(b)
 		return nil
 	},
-	"a reboot and wipes overlap": func(w *walk, b uint64, rest []uint64) []uint64 {
-		for _, id := range rest {
-			w.wipe(id)
-		}
-		w.reboot(b)
-		return nil
-	},
-	"all reboot beside wipes": func(w *walk, _ uint64, rest []uint64) []uint64 {
-		for _, id := range w.ids {
-			w.reboot(id)
-		}
-		for _, id := range rest {
-			w.wipe(id)
-		}
-		return nil
-	},
 	"all crash but the spare node": func(w *walk, _ uint64, rest []uint64) []uint64 {
 		for _, id := range w.committed.members().Voters {
 			w.crash(id)
@@ -357,44 +331,5 @@ func TestInAPairAnOldDiskBesideACopyLooksLikeAReboot(t *testing.T) {
 		w.start(b, disk, nil, true)
 		wrote := w.writeWithout(c, spare) != nil
 		require.Equal(t, []bool{!copied, copied}, []bool{wrote && w.broken == "", w.broken != ""})
-	}
-}
-
-// B and C confirm a write while A is cut off. Then C is wiped, and B starts on another machine.
-func TestALostDiskBesideAnOldOneLosesAWriteOnlyIfNothingShowsItToBeOld(t *testing.T) {
-	t.Parallel()
-	const a, b, c, spare = 1, 2, 3, 4
-	type outcome struct{ goesOn, loses bool }
-	for name, story := range map[string]struct {
-		rules    walkRules
-		copyDisk func(w *walk) *walkDisk // nil for the current one
-		want     outcome
-	}{
-		"a reboot":                   {want: outcome{goesOn: true}},
-		"a reboot, which is doubted": {rules: walkRules{doubtsReboots: true}},
-		"a disk that lacks what all had": {copyDisk: func(w *walk) *walkDisk {
-			defer w.writeWithout()
-			return new(w.nodes[b].walkDisk)
-		}},
-		"a disk from before a run that A has met": {copyDisk: func(w *walk) *walkDisk {
-			defer w.settleWithout()
-			defer w.crash(b)
-			return new(w.nodes[b].walkDisk)
-		}},
-		// All three disks are as they would be after a reboot, had the last write not been made.
-		"a disk that is as A last knew it": {copyDisk: func(w *walk) *walkDisk { return new(w.nodes[b].walkDisk) }, want: outcome{loses: true}},
-	} {
-		story.rules.copies = 3
-		w := newWalk(story.rules)
-		require.NotNil(t, w.writeWithout())
-		var old *walkDisk
-		if story.copyDisk != nil {
-			old = story.copyDisk(w)
-		}
-		require.NotNil(t, w.writeWithout(a, spare))
-		w.wipe(c)
-		w.start(b, *cmp.Or(old, &w.nodes[b].walkDisk), nil, true)
-		wrote := w.writeWithout() != nil
-		require.Equal(t, story.want, outcome{wrote && w.broken == "", w.broken != ""}, name)
 	}
 }

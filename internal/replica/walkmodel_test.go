@@ -18,7 +18,6 @@ type walkRules struct {
 	// Mistakes.
 	excusesSilent, takesOldAnswers, takesOldSnapshots, shrinksToMajority bool
 	needsNoVouch, anyVouches, outranksWhenSealed, believesBlanks         bool
-	doubtsReboots                                                        bool
 }
 
 type walkEntry struct {
@@ -52,7 +51,7 @@ type walkDisk struct {
 	log        walkLog
 	commit     int
 	hollow     bool
-	blank, old bool // as it knows
+	blank      bool
 	pins       [walkIDs]Incarnation
 }
 
@@ -64,9 +63,6 @@ type walkNode struct {
 	id               uint64
 	resumed, shutOut bool
 	stayed           [walkIDs]bool
-	lastRun          Incarnation // on its disk, at the start
-	earlier          [walkIDs]Incarnation
-	had              int // entries that all voters had
 	verdicts         [walkIDs]verdict
 	leads, hearing   bool
 	votes            map[uint64]bool // while it campaigns
@@ -83,15 +79,13 @@ func (n *walkNode) follow(term uint64) {
 // walkMessage has its sender's state as it was.
 type walkMessage struct {
 	walkDisk
-	from, to          uint64
-	arrive            func(*walk, *walkNode, walkMessage)
-	number            int // of the entries that are acknowledged
-	asker             Incarnation
-	earlier           Incarnation
-	had               int
-	vouched, credible bool
-	past              []Incarnation
-	verdict           verdict
+	from, to      uint64
+	arrive        func(*walk, *walkNode, walkMessage)
+	number        int // of the entries that are acknowledged
+	asker         Incarnation
+	vouched, sure bool
+	past          []Incarnation
+	verdict       verdict
 }
 
 type walk struct {
@@ -127,7 +121,7 @@ func (w *walk) reply(n *walkNode, to walkMessage, m walkMessage) {
 func (w *walk) broadcast(n *walkNode, arrive func(*walk, *walkNode, walkMessage)) {
 	for _, id := range w.ids {
 		if id != n.id && !n.shutOut {
-			w.flying = append(w.flying, walkMessage{walkDisk: n.walkDisk, from: n.id, to: id, arrive: arrive, past: n.past, had: n.had})
+			w.flying = append(w.flying, walkMessage{walkDisk: n.walkDisk, from: n.id, to: id, arrive: arrive, past: n.past})
 		}
 	}
 }
@@ -184,7 +178,6 @@ func (w *walk) appended(n *walkNode, m walkMessage) {
 	if n.votes = nil; !n.log.startsWith(m.log) {
 		w.replaceLog(n, m.log)
 	}
-	n.had = max(n.had, m.had)
 	w.commitTo(n, m.commit)
 	w.reply(n, m, walkMessage{arrive: (*walk).acknowledged, number: len(m.log)})
 }
@@ -202,9 +195,6 @@ func (w *walk) acknowledged(n *walkNode, m walkMessage) {
 	}
 	n.match[m.from] = max(n.match[m.from], m.number)
 	has := func(id uint64) bool { return id == n.id || n.match[id] >= m.number }
-	if m.number <= n.commit && !slices.ContainsFunc(w.ids, func(id uint64) bool { return !has(id) }) { // The spare node is a learner.
-		n.had = max(n.had, m.number)
-	}
 	if m.number <= n.commit || !n.members().quorum(has) {
 		return
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 )
 
-// The model's starts: the rules of incarnation.go, seal.go, vouch.go, doubt.go, blank.go and old.go.
+// The model's starts: the rules of incarnation.go, seal.go, vouch.go, doubt.go and blank.go.
 
 // walkSeal is what outlasts a process in its machine's memory.
 type walkSeal struct {
@@ -29,7 +29,7 @@ func (n *walkNode) inDoubt() bool { return n.hearing || n.log.end().Before(n.flo
 // start runs a disk, with the seal that matches it if there is one. A clock may give it the highest rank at once.
 func (w *walk) start(id uint64, d walkDisk, s *walkSeal, byClock bool) *walkNode {
 	w.serial++
-	n := &walkNode{id: id, walkDisk: d, hearing: true, lastRun: d.pins[id], answers: map[uint64]walkMessage{}}
+	n := &walkNode{id: id, walkDisk: d, hearing: true, answers: map[uint64]walkMessage{}}
 	run := Incarnation{d.pins[id].Rank + 1, uint64(w.serial)}
 	if s != nil {
 		n.walkSeal, n.past = *s, append(slices.Clip(s.past), d.pins[id])
@@ -54,9 +54,7 @@ func (w *walk) newRank(n *walkNode, above Incarnation) {
 	clear(n.answers)
 }
 
-func (n *walkNode) breakSeal() {
-	n.known, n.wasSure, n.floor, n.old = false, false, raftlog.Position{}, true
-}
+func (n *walkNode) breakSeal() { n.known, n.wasSure, n.floor = false, false, raftlog.Position{} }
 
 func (n *walkNode) resume() { n.past, n.hearing, n.resumed = nil, !n.heard, n.heard }
 
@@ -67,9 +65,6 @@ func (w *walk) deliver(m walkMessage) {
 		switch {
 		case !n.pins[id].Before(m.pins[id]):
 		case id != n.id:
-			if n.pins[id].Boot != m.pins[id].Boot {
-				n.earlier[id] = n.pins[id]
-			}
 			if n.pins[id] = m.pins[id]; len(n.members().allVoters()) > 3 {
 				n.votes = nil
 			}
@@ -125,34 +120,12 @@ func (w *walk) asked(n *walkNode, m walkMessage) {
 		return id != m.from && w.reaches(n.id, id) && !other.hearing && other.term == n.term && !other.shutOut &&
 			other.pins[n.id] == n.pins[n.id] && other.pins[id] == n.pins[id]
 	})
-	w.reply(n, m, walkMessage{arrive: (*walk).told, asker: m.pins[m.from], vouched: n.leads && confirmed, credible: w.credible(n), had: n.had, earlier: n.earlier[m.from]})
-}
-
-func (n *walkNode) latestMembers() members {
-	latest := n.members()
-	for _, id := range slices.Sorted(maps.Keys(n.answers)) {
-		if m := n.answers[id].members(); m.Since > latest.Since {
-			latest = m
-		}
-	}
-	return latest
-}
-
-func (n *walkNode) unheard(id uint64) bool {
-	a, ok := n.answers[id]
-	return !ok || a.pins[id] != n.pins[id]
-}
-
-// credible is the rule of old.go.
-func (w *walk) credible(n *walkNode) bool {
-	return n.sure() || !w.doubtsReboots && !n.blank && !n.old && !slices.ContainsFunc(n.latestMembers().allVoters(), func(id uint64) bool {
-		return id != n.id && (n.unheard(id) || n.answers[id].had > len(n.log))
-	})
+	w.reply(n, m, walkMessage{arrive: (*walk).told, asker: m.pins[m.from], vouched: n.leads && confirmed, sure: n.sure()})
 }
 
 // mostlyBlank is the rule of blank.go.
 func (w *walk) mostlyBlank(n *walkNode, latest members) bool {
-	unsure := func(id uint64) bool { a, ok := n.answers[id]; return id == n.id && !w.credible(n) || ok && !a.credible }
+	unsure := func(id uint64) bool { a, ok := n.answers[id]; return id == n.id && !n.sure() || ok && !a.sure }
 	blank := func(id uint64) bool { return unsure(id) && (id == n.id && n.blank || n.answers[id].blank) }
 	return !w.believesBlanks && slices.ContainsFunc([][]uint64{latest.Voters, latest.Outgoing}, func(voters []uint64) bool {
 		return slices.ContainsFunc(voters, blank) && members{Voters: voters}.quorum(unsure)
@@ -168,9 +141,14 @@ func (w *walk) told(n *walkNode, m walkMessage) {
 		return
 	}
 	n.answers[m.from] = m
-	n.old = n.old || n.lastRun.Before(m.earlier) && n.lastRun.Boot != m.earlier.Boot
-	latest, unheard := n.latestMembers(), n.unheard
-	vouched := slices.ContainsFunc(w.ids, func(id uint64) bool { return n.answers[id].vouched && !unheard(id) })
+	latest, vouched := n.members(), false
+	unheard := func(id uint64) bool { a, ok := n.answers[id]; return !ok || a.pins[id] != n.pins[id] }
+	for _, id := range slices.Sorted(maps.Keys(n.answers)) {
+		a := n.answers[id]
+		if vouched = vouched || a.vouched && !unheard(id); a.members().Since > latest.Since {
+			latest = a.members()
+		}
+	}
 	waits := slices.ContainsFunc(latest.allVoters(), func(id uint64) bool {
 		return id != n.id && unheard(id) && (!w.excusesSilent || w.reaches(n.id, id))
 	})

@@ -47,7 +47,7 @@ const (
 // Messages of this package's own, numbered above Raft's. Their payload is in Context.
 const (
 	msgAsk       pb.MessageType = 100 + iota // where does your log stand? Index is a nonce
-	msgTell                                  // the answer: Index is the nonce, Context a standing, and the rest is for old.go: see Host.tell
+	msgTell                                  // the answer: Index is the nonce, Context a standing, and RejectHint its marks
 	msgForgot                                // to the leader of Term: I lack entries that I acknowledged
 	msgProbe                                 // to a node: in which terms are your replicas? Term and Index name the probe
 	msgTerms                                 // the answer: Context has pairs of group and term

@@ -53,7 +53,7 @@ func TestNineNodesChild(t *testing.T) {
 
 func TestOverlapSeeds(t *testing.T) { playSeeds(t, "TestOverlapChild", (defaultSeeds()+15)/16) }
 
-// TestOverlapChild has two faults at a time, of which at most one costs a disk. None needs an operator once all nodes are up.
+// TestOverlapChild has two faults at a time, of which at most one costs a disk or a seal. None needs an operator once all nodes are up.
 func TestOverlapChild(t *testing.T) {
 	playPlan(t, func(seed uint64) Plan {
 		p, d := calmPlan(seed, 36)
@@ -63,9 +63,6 @@ func TestOverlapChild(t *testing.T) {
 			pick := d.Perm(s.Cluster.Nodes)
 			mild := scenario.Step{Do: oneOf(d, "kill", "kill", "stop"), Node: strconv.Itoa(pick[0]), After: d.upTo(second)}
 			severe := scenario.Step{Do: oneOf(d, "wipe", "wipe", "old-disk", "power-cut", "kill"), Node: strconv.Itoa(pick[1]), After: d.upTo(second), For: milli + d.upTo(2*second)}
-			if seed%2 == 1 && mild.Do == "kill" {
-				mild.Do = "power-cut"
-			}
 			if d.oneIn(2) {
 				s.Steps = append(s.Steps, mild, severe, scenario.Step{Do: "start", After: d.upTo(3 * second)})
 			} else {
@@ -116,6 +113,9 @@ func drawZoneOutage(seed uint64) Plan {
 		s.Steps = append(s.Steps, harm...)
 		if p.Machines.Replicas == 5 && harm[0].Do != "kill" && harm[0].Do != "stop" {
 			s.Steps = append(s.Steps, scenario.Step{Do: "start", Zone: "a"})
+			if harm[0].Do == "wipe" && outage[0].Do == "power-cut" { // See cluster.TestFiveCopiesLoseADiskWhileTwoAreDown.
+				s.Steps = append(s.Steps, scenario.Step{Do: "trust-disk", After: 15 * second})
+			}
 			s.Steps = slices.Concat(s.Steps, whole,
 				[]scenario.Step{{Do: outage[0].Do, Node: "0"}, outage[1]}, harm, []scenario.Step{{Do: "await-ready"}, {Do: "start", Node: "0"}}, whole, outage)
 		}

@@ -17,7 +17,7 @@ All ran on four cores of a machine with a load of 170 to 470, several at a time.
 | record-2 | `live` stayed true for 52 s after the relay's last event, while nodes restarted. | A start found the relay's last event, and took it for a new one. | Fixed (`TestARestartIsNoNewEvent`). |
 | record-3 | `live` was true for 4 s while 29 repos were 100 s behind, just after a stop. | Lateness was measured at the relay's connection, and not where a shard reads again. | Reported, and `Stats.Replaying` is to cure it. Not run again. |
 | record-4 | `live` was true up to 44 s after the last event anywhere, while a backlog was applied. | By reading: with a host's own stream open, any applied commit counts as a flow of events. A reader that is catching up after a cut counts too. | Open. It needs the arrival times of hosts' frames, which the nodes do not report. |
-| record-5 | **A wipe beside another node's reboot stops every shard until `trust-disk`, though all nodes are up** and one disk of three was lost. So does a wipe during a power cut of all. | A node without a seal may be on an old disk, which would make two. | Fixed (`TestARebootAndAWipeMayOverlap`), and in [the later runs](#runs-with-a-reboot-beside-a-wipe). |
+| record-5 | **A wipe beside another node's reboot stops every shard until `trust-disk`, though all nodes are up** and one disk of three was lost. So does a wipe during a power cut of all. | A node without a seal may be on an old disk, which would make two. | Open, by design. A fix passed [the later runs](#runs-with-a-reboot-beside-a-wipe), but lost writes beside an old disk, and was reverted (`../sealed-starts.md`). |
 | record-6 | Status says "start it" of an address where an empty node waits for a seat. With `--replicas 1` it offers `trust-disk` for a wiped copy, which only `recover` cures. | | Reported; not run again. |
 
 ## Changes to the recorder and the checker
@@ -88,7 +88,7 @@ None gave a wrong record or needed an operator. In the first four the traffic en
 
 ## Runs with a reboot beside a wipe
 
-These came after that fix, and were made by its author, three or four at a time on four cores. `wipereboot` ends two nodes at one moment: one returns empty, and the other without its seal. Reboots are no longer held back after a wipe.
+These had the fix that was later reverted, so today each `wipereboot` would need `trust-disk`. They were made by its author, three or four at a time on four cores. `wipereboot` ends two nodes at one moment: one returns empty, and the other without its seal. Reboots are no longer held back after a wipe.
 The `g` runs have 90 s of faults. The `u` runs upgrade from 886c3343, with traffic through the raise; `pair` and `pairdead` have groups of two voters during the roll. None lost a write or needed an operator.
 
 | Run | Nodes | Settings | Commits | Faults | Flags |
