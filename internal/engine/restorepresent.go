@@ -8,6 +8,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -76,8 +77,11 @@ func readLoaded(v store.View, like []orders.Order) (loadedShard, error) {
 func awaitLoaded(ctx context.Context, c *cluster.Cluster, nodes loadedCall, like []orders.Order) ([]loadedShard, error) {
 	for {
 		shards := map[int]loadedShard{}
+		var otherVersion error
 		for _, result := range nodes.CallNodes(ctx, like) {
-			if result.Err != nil && !errors.Is(result.Err, peer.ErrUnreachable) {
+			if errors.Is(result.Err, peer.ErrOtherVersion) {
+				otherVersion = result.Err
+			} else if result.Err != nil && !errors.Is(result.Err, peer.ErrUnreachable) {
 				return nil, result.Err
 			}
 			for _, p := range result.Resp {
@@ -86,6 +90,8 @@ func awaitLoaded(ctx context.Context, c *cluster.Cluster, nodes loadedCall, like
 		}
 		if len(shards) == c.Shards() {
 			return slices.Collect(maps.Values(shards)), nil
+		} else if otherVersion != nil {
+			return nil, fmt.Errorf("a restore needs the same release on all nodes: %w", otherVersion)
 		} else if !syncx.Sleep(ctx, time.Second) || c.Err() != nil {
 			return nil, cmp.Or(c.Err(), ctx.Err())
 		}

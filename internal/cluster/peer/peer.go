@@ -49,9 +49,10 @@ var (
 	// ErrUnreachable means that the call may or may not have run.
 	ErrUnreachable = errors.New("unreachable")
 	// The rest also match ErrUnreachable.
-	ErrSilent      = errors.New("it has stopped answering (paused, overloaded or cut off)")
-	ErrWrongSecret = errors.New("it has a different secret: ATMIRROR_SECRET must be the same on every node")
-	ErrNotPeer     = errors.New("it is not a peer port: give the address of its --peer-listen, not of its --listen")
+	ErrSilent       = errors.New("it has stopped answering (paused, overloaded or cut off)")
+	ErrWrongSecret  = errors.New("it has a different secret: ATMIRROR_SECRET must be the same on every node")
+	ErrNotPeer      = errors.New("it is not a peer port: give the address of its --peer-listen, not of its --listen")
+	ErrOtherVersion = errors.New("it runs another version")
 )
 
 // Header says who is calling whom. An address outlives the node behind it, so

@@ -182,7 +182,7 @@ func (l *link) explain(ctx context.Context, err error) error {
 	case codes.Unknown, codes.ResourceExhausted: // the handler's own error, or a message over MaxMessage
 		return errors.New(s.Message())
 	case codes.Unimplemented:
-		return fmt.Errorf("%s is %w for this call, as it runs another version: %s", l.addr, ErrUnreachable, s.Message())
+		return fmt.Errorf("%s is %w for this call, as %w: %s", l.addr, ErrUnreachable, ErrOtherVersion, s.Message())
 	}
 	if cause := l.failure.Load(); cause != nil {
 		return fmt.Errorf("%s is %w: %w", l.addr, ErrUnreachable, *cause)
