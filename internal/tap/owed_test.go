@@ -173,3 +173,78 @@ func TestEveryHandleFollowsThoughChecksOutgrowMemoryAndHubsStop(t *testing.T) {
 		}
 	}
 }
+
+// Verdicts come late, accounts are hidden and renamed, and hubs move, while a client takes up to a whole hold over an event.
+func TestASlowClientEndsWithEachAccountsLatestIdentity(t *testing.T) {
+	const accounts, timeout, slowest, faultsFor = 4, 5, 30, 400
+	for seed := range uint64(200) {
+		rng, r := rand.New(rand.NewPCG(seed, 3)), newRig(t, 1)
+		stored, hidden, told, due := &r.stored, map[string]bool{}, map[string]string{}, map[int][]wireEvent{}
+		change := func(kind app.Kind, did string) {
+			c := app.Change{Kind: kind, DID: did, Rev: 1, Handle: stored.handles[did], Status: map[bool]string{true: "takendown"}[hidden[did]]}
+			if kind != app.Snapshot {
+				c.Since = 1
+			}
+			r.append(0, c)
+		}
+		for i := range accounts {
+			did := fmt.Sprintf("did:web:%d.example.com", i)
+			stored.handles[did] = fmt.Sprintf("user%d.example.com", i)
+			change(app.Snapshot, did)
+		}
+		for second := range 3 * faultsFor {
+			faulty, did := second < faultsFor, fmt.Sprintf("did:web:%d.example.com", rng.IntN(accounts))
+			r.queue.holdFor, r.queue.checkPatience = (slowest+1)*time.Second, 10*time.Second
+			if n := rng.IntN(30); faulty && n == 0 {
+				hidden[did] = !hidden[did]
+				change(app.Status, did)
+			} else if faulty && n == 1 {
+				stored.handles[did] = fmt.Sprintf("renamed%d.example.com", second)
+				change(app.Identity, did)
+			}
+			r.read(0, rng.IntN(4))
+			if r.queue.saveOwed(t.Context(), 0, stored) {
+				renderer := *r.renderers[0]
+				r.queue.loadOwed(t.Context(), &renderer, stored)
+			}
+			for list := range r.queue.checks {
+				for range len(r.queue.checks[list]) {
+					switch c := pop(&r.queue.checks[list]); {
+					case r.queue.checking[c.did] != c:
+					case c.loose && (hidden[c.did] || stored.handles[c.did] != c.handle):
+						r.queue.abandon(c)
+					case faulty && rng.IntN(20) > 0:
+						r.queue.checks[list] = append(r.queue.checks[list], c) // Its site has yet to answer.
+					default:
+						r.queue.decide(c, true)
+					}
+				}
+			}
+			for _, e := range r.take(r.client) {
+				at := second
+				if faulty && rng.IntN(2) == 0 {
+					at += rng.IntN(slowest + 1)
+				}
+				due[at] = append(due[at], e)
+			}
+			for _, e := range due[second] {
+				told[e.Identity.DID] = e.Identity.Handle + " " + e.Identity.Status
+				r.queue.ack([]uint64{e.ID})
+			}
+			r.now = r.now.Add(time.Second)
+			saved, _ := r.queue.sweep(r.now.Add(-timeout * time.Second))
+			if n, stopped := rng.IntN(60), r.queue; faulty && n == 0 {
+				r.move(saved)
+			} else if stopped.owes() || faulty && n == 1 {
+				r.reread()
+				r.queue.inheritChecks(stopped)
+			}
+		}
+		for did, handle := range stored.handles {
+			want := map[bool]string{false: handle + " active", true: handles.None + " takendown"}[hidden[did]]
+			require.Equal(t, want, told[did], "seed %d: %s", seed, did)
+		}
+		require.Equal(t, r.ends, r.saved(), "seed %d", seed)
+		require.Zero(t, r.queue.unacked, "seed %d", seed)
+	}
+}
