@@ -217,6 +217,16 @@ func (f Feed) HasAcked(ctx context.Context, node string) (bool, error) {
 	return !c.AckedAt.IsZero(), err
 }
 
+// Partial asks a node for the reasons why the mirror may lack something now. A connection
+// that is made after it has given none has everything once it is [Message.CaughtUp].
+func (f Feed) Partial(ctx context.Context, node string) ([]string, error) {
+	var reply struct {
+		Partial []string `json:"partial"`
+	}
+	err := f.get(ctx, node, "/v1/partial", &reply)
+	return reply.Partial, err
+}
+
 // consumer is what a node lists of one.
 type consumer struct {
 	Name    string    `json:"name"`
@@ -225,26 +235,30 @@ type consumer struct {
 
 // describe returns the zero consumer if there is none.
 func (f Feed) describe(ctx context.Context, node string) (consumer, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	req, err := f.request(ctx, node, "/v1/consumers")
-	if err != nil {
-		return consumer{}, err
-	}
-	resp, err := http.DefaultClient.Do(req)
-	if err != nil {
-		return consumer{}, err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return consumer{}, explain(resp)
-	}
 	var all []consumer
-	err = json.NewDecoder(resp.Body).Decode(&all)
+	err := f.get(ctx, node, "/v1/consumers", &all)
 	if i := slices.IndexFunc(all, func(c consumer) bool { return c.Name == f.Name }); i >= 0 {
 		return all[i], err
 	}
 	return consumer{}, err
+}
+
+func (f Feed) get(ctx context.Context, node, path string, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	req, err := f.request(ctx, node, path)
+	if err != nil {
+		return err
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return explain(resp)
+	}
+	return json.NewDecoder(resp.Body).Decode(reply)
 }
 
 func (f Feed) request(ctx context.Context, node, path string) (*http.Request, error) {

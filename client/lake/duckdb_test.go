@@ -211,3 +211,26 @@ func TestAQueryOpensOnlyTheFilesOfTheNewestManifest(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, m.text(), text)
 }
+
+func TestTheViewTakesNoColumnFromTheFoldersNameAndSaysWhenItIsPartial(t *testing.T) {
+	t.Parallel()
+	duck, dir, m := testenv.FindDuckDB(t), filepath.Join(t.TempDir(), "did=a", "version=2", "partial=no"), startMirror(t, testenv.Rand(t))
+	for range 200 {
+		m.step()
+	}
+	for want, reasons := range map[string][]string{"0:": nil, "1:parked": {"parked"}, "2:loss,unloaded": {"loss", "unloaded"}} {
+		t.Run(want, func(t *testing.T) {
+			m.mu.Lock()
+			m.partial = reasons
+			m.mu.Unlock()
+			start(t, quiet(m, dir), folder(dir))
+			awaitState(t, dir, m, reasons...)
+			text, err := query(duck, dir, asText)
+			require.NoError(t, err)
+			require.Equal(t, m.text(), text)
+			text, err = query(duck, dir, `SELECT DISTINCT len(partial) || ':' || array_to_string(partial, ',') FROM records`)
+			require.NoError(t, err)
+			require.Equal(t, want, text)
+		})
+	}
+}

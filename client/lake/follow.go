@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -15,7 +17,28 @@ import (
 
 // follow writes the feed of one node, and always returns an error.
 func (s *session) follow(node string) (committed bool, err error) {
-	committed, err = s.follower.Follow(s.ctx, node, slices.Clone(s.state.Load().Cursors), func(ctx context.Context, b *sink.Batch) error {
+	for err = errWholer; errors.Is(err, errWholer); {
+		var some bool
+		some, err = s.connect(node)
+		committed = committed || some
+	}
+	if plan := s.follower.PlanRewind(err, s.state.Load().Cursors, true, true); plan != nil {
+		err = cmp.Or(stored(s.rewind(plan)), plan.Done)
+	}
+	return committed, cmp.Or(context.Cause(s.ctx), err)
+}
+
+// connect runs each worker on one connection.
+func (s *session) connect(node string) (committed bool, err error) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	connected, end := context.WithCancelCause(s.ctx)
+	defer end(nil)
+	marks := &marks{session: s, node: node, behind: s.follower.Workers}
+	marks.ask(connected)
+	watching.Go(func() { marks.watch(connected); end(errWholer) })
+	s.follower.CaughtUp = marks.caughtUp
+	committed, err = s.follower.Follow(connected, node, slices.Clone(s.state.Load().Cursors), func(ctx context.Context, b *sink.Batch) error {
 		out := s.newOutput(ctx, "")
 		defer out.release()
 		if err := b.Each(func(changes []client.Change) error { return stored(s.add(out, changes)) }); err != nil {
@@ -23,12 +46,14 @@ func (s *session) follow(node string) (committed bool, err error) {
 		} else if err := out.close(); err != nil {
 			return stored(err)
 		}
-		return s.commit(ctx, func(next *manifest) { next.Cursors[b.Worker], next.Files = b.To, append(next.Files, out.files...) })
+		if marks.ask(ctx); ctx.Err() != nil {
+			return ctx.Err()
+		}
+		return s.commit(ctx, func(next *manifest) {
+			next.Cursors[b.Worker], next.Files, next.Partial = b.To, append(next.Files, out.files...), marks.of(next)
+		})
 	})
-	if plan := s.follower.PlanRewind(err, s.state.Load().Cursors, true, true); plan != nil {
-		err = cmp.Or(stored(s.rewind(plan)), plan.Done)
-	}
-	return committed, cmp.Or(context.Cause(s.ctx), err)
+	return committed, cmp.Or(context.Cause(connected), err)
 }
 
 // stored takes an error of the store, such as a full disk, which another try may cure.
@@ -108,6 +133,7 @@ func (s *session) rewind(plan *sink.Rewind) error {
 		return err
 	}
 	return s.commit(s.ctx, func(next *manifest) {
+		next.Partial = union(next.Partial, []string{loading})
 		if next.Cursors, next.Files = plan.Cursors, append(next.Files, out.files...); plan.All {
 			next.retire(next.Files)
 		}

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -73,15 +74,17 @@ type Sink struct {
 //
 // DuckDB takes no list of files from a query. But it takes the columns of a set of files from the first, which is the newest
 // manifest, and evaluates typeof while it plans. So a manifest lists its files in a type, and a query opens no others.
-// The cardinality has it hold the tombstones in memory, and never the records.
+// The cardinality has it hold the tombstones in memory, and never the records. Left alone, it would
+// take a folder such as version=2 for a column.
 func View(folder string) string {
-	return strings.ReplaceAll(`CREATE OR REPLACE VIEW records AS SELECT r.did, r.collection, r.rkey, cid, record, cbor
-FROM (FROM 'lake/manifests/*.parquet' LIMIT 0) m
-RIGHT JOIN read_parquet('lake/records/*.parquet', filename = true) r ON false
-ANTI JOIN read_parquet('lake/deletes/*.parquet', filename = true, explicit_cardinality = 1) a
+	return strings.ReplaceAll(`CREATE OR REPLACE VIEW records AS SELECT r.did, r.collection, r.rkey, cid, record, cbor,
+  split_part(typeof(m.partial), '"', 2)::VARCHAR[] AS partial
+FROM (FROM read_parquet('lake/manifests/*.parquet', hive_partitioning = false) LIMIT 0) m
+RIGHT JOIN read_parquet('lake/records/*.parquet', filename = true, hive_partitioning = false) r ON false
+ANTI JOIN read_parquet('lake/deletes/*.parquet', filename = true, hive_partitioning = false, explicit_cardinality = 1) a
   ON contains(typeof(m.files), parse_filename(a.filename))
   AND a.did = r.did AND a.collection = '*' AND a.version > r.version
-ANTI JOIN read_parquet('lake/deletes/*.parquet', filename = true, explicit_cardinality = 1) d
+ANTI JOIN read_parquet('lake/deletes/*.parquet', filename = true, hive_partitioning = false, explicit_cardinality = 1) d
   ON contains(typeof(m.files), parse_filename(d.filename))
   AND d.did = r.did AND d.collection = r.collection AND d.rkey = r.rkey AND d.version > r.version
 WHERE contains(typeof(m.files), parse_filename(r.filename)) AND r.collection <> '';
@@ -95,6 +98,8 @@ var literalPath = strings.NewReplacer("'", "''", "[", "[[]", "*", "[*]", "?", "[
 func (s Sink) Run(ctx context.Context) error {
 	if s.Every < 0 || s.Keep < 0 {
 		return errors.New("the times Every and Keep cannot be negative")
+	} else if strings.Contains(filepath.ToSlash(s.Folder), `\`) {
+		return errors.New("DuckDB cannot read a folder with a backslash in its name: choose another")
 	}
 	st, err := openStore(ctx, s.Folder)
 	if err != nil {

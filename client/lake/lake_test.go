@@ -1,17 +1,27 @@
 package lake
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/parquet-go/parquet-go"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/client/internal/sink"
@@ -138,4 +148,119 @@ func TestTheManualHasTheView(t *testing.T) {
 	page, err := os.ReadFile("../../docs/guides/lake.md")
 	require.NoError(t, err)
 	require.Contains(t, string(page), View("lake"))
+}
+
+// fullDisk has no room while it has a partial file.
+type fullDisk struct{ store }
+
+func (d fullDisk) claim(ctx context.Context, name string, data []byte) error {
+	names, _ := d.list(ctx, recordsDir)
+	if path.Dir(name) == manifestsDir && slices.ContainsFunc(names, func(name string) bool { return path.Ext(name) == partial }) {
+		return &fs.PathError{Op: "write", Path: name, Err: syscall.ENOSPC}
+	}
+	return d.store.claim(ctx, name, data)
+}
+
+// start runs a sink until the test ends.
+func start(t *testing.T, s Sink, st store) {
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(t, s.run(t.Context(), st, fullSize)) })
+	t.Cleanup(running.Wait)
+}
+
+// awaitState waits for a manifest that has the whole log, and these reasons.
+func awaitState(t *testing.T, dir string, m *mirror, reasons ...string) {
+	t.Helper()
+	eventually(t, func() error {
+		state, err := readNewest(t.Context(), folder(dir))
+		if err == nil && (strings.TrimSuffix(strings.Join(state.Cursors, ""), "'") != fmt.Sprint(len(m.log)) || !slices.Equal(state.Partial, reasons)) {
+			err = fmt.Errorf("the folder is at %v, and partial by %v", state.Cursors, state.Partial)
+		}
+		return err
+	})
+}
+
+func TestADiskThatItsOwnLeftoversFillIsCleared(t *testing.T) {
+	t.Parallel()
+	m, dir := startMirror(t, testenv.Rand(t)), t.TempDir()
+	catchUp(t, quiet(m, dir), m)
+	require.NoError(t, os.WriteFile(folder(dir).path(fileName(recordsDir, 1, 99)+partial), nil, 0o600))
+	m.step()
+	start(t, quiet(m, dir), fullDisk{folder(dir)})
+	awaitState(t, dir, m)
+}
+
+// witness checks each manifest before it counts.
+type witness struct {
+	store
+	check func(manifest)
+}
+
+func (w witness) claim(ctx context.Context, name string, data []byte) error {
+	if path.Dir(name) == manifestsDir {
+		rows, err := parquet.Read[struct {
+			State manifest `parquet:"state,json"`
+		}](bytes.NewReader(data), int64(len(data)))
+		if err != nil {
+			return err
+		}
+		w.check(rows[0].State)
+	}
+	return w.store.claim(ctx, name, data)
+}
+
+func TestAReasonStaysUntilTheFolderHasWhatTheMirrorLacked(t *testing.T) {
+	t.Parallel()
+	m, dir := startMirror(t, testenv.Rand(t)), t.TempDir()
+	var short atomic.Pointer[span] // the cursors that lack something
+	grow := func() {
+		short.Store(&span{len(m.log) + 1, math.MaxInt})
+		for range 200 {
+			m.step()
+		}
+		short.Store(&span{short.Load().first, len(m.log) - 1})
+	}
+	say := func(reasons ...string) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.partial = reasons
+	}
+	grow()
+	short.Store(&span{0, len(m.log) - 1})
+	var rewound atomic.Bool
+	start(t, quiet(m, dir), witness{folder(dir), func(next manifest) {
+		at, _ := strconv.Atoi(next.Cursors[0])
+		if emptied := strings.Contains(next.Cursors[0], "empty"); emptied {
+			rewound.Store(true)
+			assert.Contains(t, next.Partial, loading)
+		} else if s := short.Load(); s.first <= at && at <= s.last {
+			assert.NotEmpty(t, next.Partial, "at %d", at)
+		}
+	}})
+	awaitState(t, dir, m)
+
+	say("parked") // No change comes with it.
+	awaitState(t, dir, m, "parked")
+	say()
+	awaitState(t, dir, m)
+
+	say("unloaded")
+	awaitState(t, dir, m, "unloaded")
+	grow()
+	say()
+	awaitState(t, dir, m)
+
+	m.lose()
+	eventually(t, func() error {
+		if !rewound.Load() {
+			return errors.New("the sink has not gone back")
+		}
+		return nil
+	})
+	awaitState(t, dir, m)
+}
+
+func TestAFolderThatDuckDBCannotNameIsRefused(t *testing.T) {
+	t.Parallel()
+	require.ErrorContains(t, Sink{Folder: filepath.Join(t.TempDir(), `back\slash`)}.Run(t.Context()), "backslash")
 }

@@ -70,6 +70,8 @@ type manifest struct {
 	Consumer    string   `json:"consumer"`
 	Collections []string `json:"collections"`
 	Cursors     []string `json:"cursors"`
+	// Partial has the reasons why the view may lack something, in order.
+	Partial []string `json:"partial"`
 	// Version is no lower than that of any row.
 	Version int64 `json:"version"`
 	// Files has each partition's tombstones after the rows that they cancel.
@@ -113,7 +115,7 @@ func numberOf(name string) (number int64, ok bool) {
 	return lastNumber - number, err == nil
 }
 
-// encode returns one row. The column files has no value, and a type that lists the files; see [View].
+// encode returns one row. The columns files and partial have no value, and types that list those; see [View].
 func (m *manifest) encode() ([]byte, error) {
 	state, err := json.Marshal(m)
 	if err != nil {
@@ -124,13 +126,17 @@ func (m *manifest) encode() ([]byte, error) {
 		names = append(names, path.Base(f.Name))
 	}
 	slices.Sort(names)
+	typeWith := func(text string) parquet.Node {
+		return parquet.Optional(parquet.Group{text: parquet.Leaf(parquet.BooleanType)})
+	}
 	schema := parquet.NewSchema("manifest", parquet.Group{
-		"files": parquet.Optional(parquet.Group{strings.Join(names, " "): parquet.Leaf(parquet.BooleanType)}),
-		"state": parquet.JSON(),
+		"files":   typeWith(strings.Join(names, " ")),
+		"partial": typeWith("[" + strings.Join(m.Partial, ",") + "]"),
+		"state":   parquet.JSON(),
 	})
 	var out bytes.Buffer
 	w := parquet.NewGenericWriter[any](&out, schema, table.Compression(false), parquet.SkipPageBounds("state"), parquet.SkipPageStatistics("state"))
-	_, err = w.WriteRows([]parquet.Row{{parquet.NullValue(), parquet.ByteArrayValue(state).Level(0, 0, 1)}})
+	_, err = w.WriteRows([]parquet.Row{{parquet.NullValue(), parquet.NullValue().Level(0, 0, 1), parquet.ByteArrayValue(state).Level(0, 0, 2)}})
 	err = errors.Join(err, w.Close())
 	return out.Bytes(), err
 }

@@ -2,6 +2,7 @@ package lake
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -29,16 +30,22 @@ type mirror struct {
 	records map[string]map[string]string // CIDs, by DID and path; a hidden account has none
 	erased  map[string]bool
 	// states has what a reader may see, and when it was so.
-	states map[string]span
-	lost   *client.Lost // set by the only loss
-	lostAt int
-	cids   int
+	states  map[string]span
+	lost    *client.Lost // set by the only loss
+	lostAt  int
+	cids    int
+	partial []string
 }
 
 func startMirror(t testing.TB, random *rand.Rand) *mirror {
 	m := &mirror{random: random, records: map[string]map[string]string{}, erased: map[string]bool{}, states: map[string]span{"": {}}}
 	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/consumers", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "[]") })
+	mux.HandleFunc("/v1/partial", func(w http.ResponseWriter, _ *http.Request) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		_ = json.NewEncoder(w).Encode(map[string][]string{"partial": m.partial})
+	})
 	mux.HandleFunc("/v1/feed/lake", m.serve)
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -61,6 +68,7 @@ func (m *mirror) serve(w http.ResponseWriter, r *http.Request) {
 	cursor, emptied, _ := strings.Cut(r.FormValue("cursor"), ",")
 	cursor, afterLoss := strings.CutSuffix(cursor, "'")
 	at, _ := strconv.Atoi(cursor)
+	told := false
 	// Each connection breaks, often inside a change.
 	for left := 100 + at%197; left > 0 && ctx.Err() == nil; left-- {
 		m.mu.Lock()
@@ -74,7 +82,8 @@ func (m *mirror) serve(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 		if at == len(log) {
-			_ = conn.WriteJSON(client.Message{Cursor: fmt.Sprint(at, mark)})
+			_ = conn.WriteJSON(client.Message{Cursor: fmt.Sprint(at, mark), CaughtUp: !told})
+			told = true
 			time.Sleep(5 * time.Millisecond)
 			continue
 		}

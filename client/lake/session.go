@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -81,7 +82,7 @@ func (w *writer) takeOver(ctx context.Context, node string) (*session, error) {
 				}
 				return false, nil
 			}
-			m.Layout, m.Consumer, m.Collections, m.Cursors = layout, w.Consumer, w.Collections, []string{""}
+			m.Layout, m.Consumer, m.Collections, m.Cursors, m.Partial = layout, w.Consumer, w.Collections, []string{""}, []string{loading}
 		}
 		if m.Number != last.Number {
 			seen = time.Now()
@@ -101,6 +102,9 @@ func (w *writer) takeOver(ctx context.Context, node string) (*session, error) {
 			next.Cursors = w.follower.Redivide(next.Cursors)
 		}
 	})
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		err = errors.Join(err, w.makeRoom(ctx, &last))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -108,6 +112,31 @@ func (w *writer) takeOver(ctx context.Context, node string) (*session, error) {
 	s.background.Go(s.keepSweeping)
 	s.background.Go(s.keepCompacting)
 	return s, nil
+}
+
+// makeRoom is for a disk with no room for a manifest, without which there is no sweep. It deletes what no writer could commit.
+func (w *writer) makeRoom(ctx context.Context, last *manifest) error {
+	names, err := w.listAll(ctx)
+	if err != nil {
+		return err
+	}
+	return w.store.remove(ctx, slices.DeleteFunc(names, func(name string) bool {
+		number, isManifest := numberOf(name)
+		at, retired := last.Retired[name]
+		needless := strings.HasSuffix(name, partial) || isManifest && number < last.Number || retired && time.Since(at) > w.Keep
+		return !needless
+	}))
+}
+
+func (w *writer) listAll(ctx context.Context) (names []string, _ error) {
+	for _, dir := range allDirs {
+		listed, err := w.store.list(ctx, dir)
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, listed...)
+	}
+	return names, nil
 }
 
 func (w *writer) checkOwn(m manifest) error {
@@ -153,7 +182,9 @@ func (s *session) commit(ctx context.Context, edit func(next *manifest)) error {
 		s.cancel(s.failed)
 		return s.failed
 	}
-	s.state.Store(&next)
+	if last := s.state.Swap(&next); !slices.Equal(last.Partial, next.Partial) {
+		s.follower.Logger.Info("the reasons why the view may lack something have changed", "partial", next.Partial)
+	}
 	return nil
 }
 
@@ -213,14 +244,10 @@ func (s *session) keepSweeping() {
 // sweep deletes the manifests before a number, and the files that nobody needs. It is safe
 // also if the session has been overtaken: a successor uses no file of this term that this session does not.
 func (s *session) sweep(before int64) error {
-	var names []string
 	earlier := s.state.Load()
-	for _, dir := range allDirs {
-		listed, err := s.store.list(s.ctx, dir)
-		if err != nil {
-			return err
-		}
-		names = append(names, listed...)
+	names, err := s.listAll(s.ctx)
+	if err != nil {
+		return err
 	}
 	needed := map[string]bool{}
 	for name := range s.unfinished.Range { // This comes first, since a file leaves it after its commit.

@@ -68,7 +68,9 @@ func (d folder) sync(dirs ...string) (err error) {
 }
 
 func (d folder) claim(_ context.Context, name string, data []byte) error {
-	if _, err := os.Stat(d.path(path.Dir(name))); err != nil {
+	if _, err := os.Stat(d.path(name)); err == nil {
+		return fs.ErrExist // A start on a full disk gets this far.
+	} else if _, err := os.Stat(d.path(path.Dir(name))); err != nil {
 		if err := errors.Join(os.MkdirAll(d.path(path.Dir(name)), 0o777), d.sync(".", "..")); err != nil {
 			return err
 		}

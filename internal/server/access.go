@@ -27,7 +27,7 @@ const (
 // engine needs the admin. A feed is not here, since reading one creates a consumer and moves its cursor.
 var watchRoutes = []string{
 	"GET /status/", "GET /metrics", "GET /v1/status", "GET /v1/history", "GET /v1/cluster", "GET /v1/hosts", "GET /v1/consumers", "GET /v1/apps",
-	"GET /v1/collections", "GET /v1/repos", "GET /v1/repos/{did}", "GET /v1/repos/{did}/handle", "GET /v1/repos/{did}/erasure", "POST /v1/identities", "GET /health", "GET /info/{did}", "GET /stats/{name}",
+	"GET /v1/collections", "GET /v1/partial", "GET /v1/repos", "GET /v1/repos/{did}", "GET /v1/repos/{did}/handle", "GET /v1/repos/{did}/erasure", "POST /v1/identities", "GET /health", "GET /info/{did}", "GET /stats/{name}",
 }
 
 // tapRoutes are all that Tap's password opens, as they are in Tap itself. Webhooks send that password out.

@@ -65,3 +65,13 @@ func (s *Server) exportOptions(r *http.Request) (o feed.Options, err error) {
 	}
 	return o, err
 }
+
+// partial is for those who follow the feed. That goes on while recovered shards refill, which makes other reads fail.
+func (s *Server) partial(*http.Request) (any, error) {
+	refilling := s.node.PartialShards() != nil // This comes first, since the end of a refill can leave a gap.
+	reasons := append([]string{}, s.node.Gaps().Names()...)
+	if refilling && !slices.Contains(reasons, "loss") {
+		reasons = append(reasons, "loss")
+	}
+	return map[string][]string{"partial": reasons}, nil
+}

@@ -93,6 +93,7 @@ func (s *Server) statusRoutes() {
 	s.json("GET /v1/status", func(*http.Request) (any, error) { return s.surveys.join(s.status), nil })
 	s.json("GET /v1/history", func(*http.Request) (any, error) { return s.history.points(), nil })
 	s.json("GET /v1/consumers", func(r *http.Request) (any, error) { return s.consumers(r.Context()) })
+	s.json("GET /v1/partial", s.partial)
 	s.json("GET /v1/hosts", s.listHosts)
 	s.json("GET /v1/repos", s.listTroubled)
 	s.Mux.Handle("GET /metrics", s.metrics())

@@ -103,12 +103,15 @@ func (w *workers) follow(ctx context.Context, worker int) error {
 		return msg, w.feedError(w.node, err)
 	})
 	// The stored cursor is acked first, since the last sink may have died before it could.
-	for {
+	for tell := w.CaughtUp; ; {
 		if w.unplaced.Load() == 0 {
 			_ = conn.Ack(w.cursors[worker]) // The reader learns why a connection has ended.
 		}
 		if err := w.commitNext(ctx, &Batch{Worker: worker, From: w.cursors[worker], stream: s}); err != nil {
 			return err
+		} else if s.caughtUp && tell != nil {
+			tell(ctx)
+			tell = nil
 		}
 	}
 }
@@ -141,6 +144,7 @@ type stream struct {
 	err      error     // set before messages is closed
 	gathered time.Time // when the last batch ended
 	batched  int       // bytes since then
+	caughtUp bool      // a gathered message has said so
 }
 
 func (s *stream) read(ctx context.Context, next func() (client.Message, error)) {
@@ -162,7 +166,7 @@ func (s *stream) read(ctx context.Context, next func() (client.Message, error)) 
 func (s *stream) gather() (changes []client.Change, cursor string, err error) {
 	size := 0
 	for msg := range s.messages {
-		changes = append(changes, msg.Changes...)
+		changes, s.caughtUp = append(changes, msg.Changes...), s.caughtUp || msg.CaughtUp
 		for _, c := range msg.Changes {
 			size += OpBytes
 			for _, op := range c.Ops {

@@ -33,6 +33,8 @@ type Follower struct {
 	Limits  Limits
 	// HowToEmpty tells a person how to make the database new.
 	HowToEmpty string
+	// CaughtUp, if set, is called once for each worker of a Follow, when it has stored all that the mirror held as it connected.
+	CaughtUp func(context.Context)
 }
 
 type passing struct{ error }
