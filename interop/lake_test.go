@@ -14,6 +14,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -282,6 +283,47 @@ func TestTheLakeInABucketKeepsNoVersionOfAnErasedAccount(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// partial demands a reason of the view, or none.
+func (l *laked) partial(reason string) func() error {
+	return func() error {
+		var rows []struct{ Reasons string }
+		err := l.query(`SELECT coalesce(any_value(array_to_string(partial, ' ')), 'empty') AS reasons FROM records`, &rows)
+		if err == nil && rows[0].Reasons != reason && !slices.Contains(strings.Fields(rows[0].Reasons), reason) {
+			err = fmt.Errorf("the view is partial by %q", rows[0].Reasons)
+		}
+		return err
+	}
+}
+
+func TestTheLakeSaysThatItIsPartialUntilLostShardsAreBack(t *testing.T) {
+	t.Parallel()
+	l := startLaked(t, sim.Config{Seed: 4, Repos: sim.ReposConfig{Count: 60, MaxRecords: 50}}, 4)
+	l.follow(2)
+	l.await("a whole view", l.partial(""))
+	require.NoError(t, l.compare())
+
+	command := []string{"cluster", "recover", "--no-exclusions", "--no-backup", "--yes"}
+	for _, n := range l.nodes[1:] {
+		log, err := os.ReadFile(n.Log) // It begins with the node's command.
+		require.NoError(t, errors.Join(err, n.Kill()))
+		command = append(command, regexp.MustCompile(`--advertise (\S+)`).FindStringSubmatch(string(log))[1])
+	}
+	require.NoError(t, l.net.Inject(sim.Fault{Kind: "host-down", Host: "all", Name: "down"}))
+	l.run(command...)
+	l.await("the mark", l.partial("loss"))
+	l.await("the lost accounts to leave", func() error {
+		if l.compare() == nil {
+			return errors.New("the view has them all")
+		}
+		return nil
+	})
+	require.Error(t, l.partial("")())
+
+	require.NoError(t, l.net.End("down"))
+	l.await("a whole view again", l.partial(""))
+	require.NoError(t, l.compare())
 }
 
 // BenchmarkLake times a new export --follow until it has all that a mirror holds.

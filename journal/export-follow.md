@@ -82,9 +82,9 @@ At 2,000 commits a second the command took 0.09 cores. The view was at most 15 s
 | Hiding, deletion | One tombstone for the account, due in seven days. A return is a new snapshot. |
 | Erasure | The same, due at once. The tombstone, which has the DID, ends at the leaf. |
 | A restore | Replacements, or else one manifest that retires all files |
-| A recovery | The files are read for the lost shards' accounts, whose tombstones are due at once. Tested only against a scripted node. |
+| A recovery | The files are read for the lost shards' accounts, whose tombstones are due at once. |
 | A backup, an upgrade | None: it is a client of the public feed. The manifest has a layout number. |
-| A partial load | The view has the repos that the mirror has, and does not say that some are missing. |
+| A partial load | The view has the repos that the mirror has, and its column `partial` says why some may be missing (`finds/growth-lake.md`). |
 
 ## Tests
 
