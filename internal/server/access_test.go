@@ -87,7 +87,7 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 	stream := []string{"GET /subscribe"}
 	taps := []string{"GET /channel", "POST /repos/add", "POST /repos/remove", "GET /resolve/{did}", "GET /info/{did}", "GET /stats/{name}", "GET /health"}
 	reads := slices.Concat(protocol, stream, app, otherApp, files, []string{
-		"GET /status/", "GET /metrics", "GET /v1/status", "GET /v1/history", "GET /v1/cluster", "GET /v1/hosts", "GET /v1/consumers", "GET /v1/apps", "GET /v1/collections",
+		"GET /status/", "GET /metrics", "GET /v1/status", "GET /v1/history", "GET /v1/cluster", "GET /v1/hosts", "GET /v1/consumers", "GET /v1/apps", "GET /v1/collections", "GET /v1/partial",
 		"GET /v1/repos", "GET /v1/repos/{did}", "GET /v1/repos/{did}/handle", "GET /v1/repos/{did}/erasure", "POST /v1/identities", "GET /health", "GET /info/{did}", "GET /stats/{name}",
 	})
 	for name, c := range map[string]struct{ paths, public []string }{
