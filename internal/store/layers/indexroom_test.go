@@ -79,11 +79,11 @@ func TestDeletedRowsLeaveWhileTheIndexCannotGrow(t *testing.T) {
 				m := n.shards[0]
 				n.change(m, 1, 1500, 1)
 				c := m.Begin(2)
-				c.Index(Space{testApps[1], 2}, []byte("key"), []byte("a secret"))
+				c.Index(Space{testApps[1], 2}, []byte("key"), []byte("a private word"))
 				c.Publish()
 				m.Lead()
 				n.takeAll()
-				require.True(t, n.holds("a secret"))
+				require.True(t, n.holds("a private word"))
 				purge(m, 2)
 				n.OnIndexFailure = func(error) {}
 				stall(n)
@@ -97,7 +97,7 @@ func TestDeletedRowsLeaveWhileTheIndexCannotGrow(t *testing.T) {
 				done, err = n.Index.Cleanse(ctx)
 				require.NoError(t, err)
 				require.True(t, done)
-				require.False(t, n.holds("a secret"))
+				require.False(t, n.holds("a private word"))
 				n.compareNow()
 			})
 		})
