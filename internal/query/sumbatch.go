@@ -14,8 +14,9 @@ import (
 
 const (
 	// batchEvery is the least time between two batches, unless one is full.
-	batchEvery = 4 * time.Millisecond
-	batchKeys  = 2048
+	batchEvery    = 4 * time.Millisecond
+	batchKeys     = 2048
+	batchKeyBytes = 1 << 20
 )
 
 // sumBatches are those that have yet to go.
@@ -27,6 +28,7 @@ type sumBatches struct {
 
 type sumBatch struct {
 	countRequest
+	keyBytes int
 	// The batch asks for the shards that this node lacked at its start. Each request reads the held ones itself.
 	held, lacked []int
 	timer        *time.Timer
@@ -76,17 +78,33 @@ func (q *Service) joinBatch(req countRequest) (_ *sumBatch, from int) {
 	all := &q.sumBatches
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if b := all.open; b != nil && (b.App != req.App || !b.equals(req.gapsAsk) || len(b.Arg)+len(req.Arg) > batchKeys) {
+	if b := all.open; b != nil && !b.takes(req) {
 		b.timer.Reset(0)
 		all.open = nil
 	}
 	if all.open == nil {
 		all.open = q.newBatch(countRequest{App: req.App, gapsAsk: req.gapsAsk}, batchEvery-time.Since(all.went))
 	}
-	b := all.open
-	from, b.Arg = len(b.Arg), append(b.Arg, req.Arg...)
-	b.waiting++
-	return b, from
+	all.open.waiting++
+	return all.open, all.open.add(req.Arg)
+}
+
+func (b *sumBatch) takes(req countRequest) bool {
+	size := b.keyBytes
+	for _, k := range req.Arg {
+		size += len(k)
+	}
+	return b.App == req.App && b.equals(req.gapsAsk) && len(b.Arg)+len(req.Arg) <= batchKeys && size <= batchKeyBytes
+}
+
+// add copies the keys, since the batch may outlast their request. It returns where they begin.
+func (b *sumBatch) add(keys [][]byte) (from int) {
+	all := slices.Concat(keys...)
+	from, b.keyBytes = len(b.Arg), b.keyBytes+len(all)
+	for _, k := range keys {
+		b.Arg, all = append(b.Arg, all[:len(k):len(k)]), all[len(k):]
+	}
+	return from
 }
 
 func (q *Service) newBatch(req countRequest, wait time.Duration) *sumBatch {
