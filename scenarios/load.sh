@@ -3,6 +3,7 @@
 #   go build -o bin/ ./cmd/atsim ./cmd/larkfeed && scenarios/load.sh bin/atsim bin/larkfeed
 # Each node gets CORES cores of its own, and the simulator the next as many. CORES=0 pins nothing.
 set -euo pipefail
+shopt -s extglob
 atsim=$1 larkfeed=$2
 : "${NODES:=3}" "${CORES:=8}" "${REPOS:=24000}" "${SEED:=$RANDOM}" "${PORT:=23000}" "${REST:=0}"
 dir=$(mktemp -d) pids=()
@@ -23,7 +24,7 @@ sum() { # awk program, file under /proc/PID
 }
 report() {
 	awk -v what="$1" -v records="$records" -v nodes="$NODES" -v seconds="$seconds" -v ticks="$(sum '{ n += $14 + $15 }' stat)" \
-		-v written="$(sum '/^write_bytes/ { n += $2 }' io)" -v kept="$(du -scb "$dir"/node*/data | tail -1 | cut -f1)" \
+		-v written="$(sum '/^write_bytes/ { n += $2 }' io)" -v kept="$(du -scb "$dir"/node*/@(data|index) | tail -1 | cut -f1)" \
 		-v peak="$(sum '/^VmHWM/ { n += $2 }' status)" 'BEGIN {
 		printf "%s: %d records, %.0f records/s, %.1f µs of CPU, %.0f B written, %.0f B kept, peak %.0f MB\n", what, records,
 			records / seconds, ticks * 1e4 / records, written / nodes / records, kept / nodes / records, peak / nodes / 1024 }'

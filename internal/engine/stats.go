@@ -128,7 +128,7 @@ func (n *Node) Stats() Stats {
 		Loads: c.Loads.Load(), Repairs: c.Repairs.Load(), Failures: c.Failures.Load(), Records: c.Records.Load(),
 		FetchedBytes: c.FetchedBytes.Load(), Lookups: c.Lookups.Load(), Parks: c.Parks.Load(),
 		LagSeconds: time.Duration(c.LagNanos.Load()).Seconds(), Paused: n.env.Sched.Paused(),
-		Disk: n.cluster.Replicas().Health(), DataBytes: pebbledb.DiskBytes(n.db), Scrub: n.scrub.Stats(), Layers: n.merger.Status(),
+		Disk: n.cluster.Replicas().Health(), DataBytes: pebbledb.DiskBytes(n.db) + uint64(n.merger.Status().IndexBytes), Scrub: n.scrub.Stats(), Layers: n.merger.Status(),
 	}
 	s.Scrub.Folds, s.ErasingStuck = c.Folds.Load(), n.erasures.Stuck()
 	s.Directory, s.UnheardRelays = n.resolver.Progress(), n.hosts.Unheard()

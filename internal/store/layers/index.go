@@ -66,6 +66,8 @@ type Index struct {
 // manifest lists the index's runs, oldest first.
 type manifest struct {
 	Format int
+	// Opened differs each time that the index is, and Edits numbers the manifests since.
+	Opened, Edits uint64
 	// Taken counts the times that layers were taken in.
 	Taken  uint64
 	Shards []indexed
@@ -132,6 +134,7 @@ func OpenIndex(db *pebble.DB, fs vfs.FS, dir string, cacheBytes int64, onDamage 
 		onDamage(err)
 		m = manifest{}
 	}
+	m.Opened, m.Edits = newID(), 0
 	x.current = newEdition(m)
 	if err != nil {
 		err = db.Delete(manifestKey, pebble.NoSync)
@@ -221,7 +224,7 @@ func (x *Index) edit(change func(*manifest, *store.Writes) error) error {
 	if old == nil {
 		return errUnchanged
 	}
-	m := manifest{indexFormat, old.Taken, slices.Clone(old.Shards), slices.Clone(old.Runs)}
+	m := manifest{indexFormat, old.Opened, old.Edits + 1, old.Taken, slices.Clone(old.Shards), slices.Clone(old.Runs)}
 	if err := change(&m, w); err != nil {
 		return err
 	}
@@ -246,7 +249,7 @@ func (x *Index) edit(change func(*manifest, *store.Writes) error) error {
 	for _, f := range filesOf(old.Runs) {
 		if !slices.Contains(kept, f) {
 			f.users.Add(1)
-			x.retired = append(x.retired, f)
+			f.retiredBy, x.retired = m.Edits, append(x.retired, f)
 		}
 	}
 	x.mu.Unlock()
@@ -280,29 +283,40 @@ func (x *Index) retiredBytes() (size int64) {
 
 // reap flushes the store, and then has the files deleted that no manifest there names.
 func (x *Index) reap(ctx context.Context) error {
-	x.mu.Lock()
-	retired := x.retired
-	x.mu.Unlock()
-	if len(retired) == 0 {
-		return nil
-	}
+	edits := x.look().Edits
 	flushed, err := x.db.AsyncFlush()
 	if err != nil {
 		return err
 	}
 	select {
 	case <-flushed:
+		x.reapUpTo(edits)
+		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	x.mu.Lock()
-	x.retired = slices.Clone(x.retired[len(retired):])
-	x.mu.Unlock()
-	for _, f := range retired {
-		f.needed.Store(false)
+}
+
+// reapFlushed is reap for what the store has flushed by itself.
+func (x *Index) reapFlushed() {
+	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: manifestKey, UpperBound: kv.After(manifestKey), OnlyReadGuaranteedDurable: true})
+	must(err)
+	defer it.Close()
+	var flushed manifest
+	if it.First() && cbor.Unmarshal(it.Value(), &flushed) == nil && flushed.Opened == x.look().Opened {
+		x.reapUpTo(flushed.Edits)
 	}
-	releaseAll(retired)
-	return nil
+}
+
+func (x *Index) reapUpTo(edits uint64) {
+	var due []*file
+	x.mu.Lock()
+	for len(x.retired) > 0 && x.retired[0].retiredBy <= edits {
+		x.retired[0].needed.Store(false)
+		due, x.retired = append(due, x.retired[0]), x.retired[1:]
+	}
+	x.mu.Unlock()
+	releaseAll(due)
 }
 
 // Cleanse returns once the index's files hold nothing that was purged from the layers that it has taken, and nothing

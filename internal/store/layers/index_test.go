@@ -450,12 +450,12 @@ func (n *testNode) liveThrough(steps int) {
 			purge(m, 2)
 			purged[m.Shard] = true
 		case choice < 39:
-			require.NoError(n.T, n.Index.reap(ctx))
+			require.NoError(n.T, n.Disk.DB.Flush())
 		default:
 			held.Release()
 			held = n.moments.Take()
 		}
-		if n.Rand.IntN(2) == 0 {
+		if n.Index.reapFlushed(); n.Rand.IntN(2) == 0 {
 			finish()
 		}
 		if n.compareNow(); n.Rand.IntN(8) == 0 {

@@ -181,8 +181,9 @@ type file struct {
 	bytes          int64
 	filter, purged []byte
 
-	users  atomic.Int32
-	needed atomic.Bool // a manifest that the store has, or may go back to, names it
+	retiredBy uint64 // the first edit without it
+	users     atomic.Int32
+	needed    atomic.Bool // a manifest that the store has, or may go back to, names it
 }
 
 func fileName(id uint64) string { return fmt.Sprintf("%016x.run", id) }

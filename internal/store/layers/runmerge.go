@@ -327,9 +327,13 @@ func (p *runPlanner) plan(pools []*workerPool, start func(*runMerge)) {
 
 func (x *Index) reapWhenDue(ctx context.Context) {
 	for last := time.Now(); syncx.Sleep(ctx, planEvery); {
-		if size := x.retiredBytes(); size == 0 {
+		size := x.retiredBytes()
+		if size > 0 {
+			x.reapFlushed()
+		}
+		if left := x.retiredBytes(); left == 0 || left < size {
 			last = time.Now()
-		} else if size >= reapBytes || x.pressed.Load() > 0 || time.Since(last) >= reclaimEvery {
+		} else if left >= reapBytes || x.pressed.Load() > 0 || time.Since(last) >= reclaimEvery {
 			_ = x.reap(ctx) // It is tried again.
 			last = time.Now()
 		}
