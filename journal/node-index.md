@@ -58,6 +58,40 @@ Bounds: runs are merged whatever they cost at 32, and backfill waits at 56. A ta
   We thought of putting the output into blob files, as stages are. Long-lived pages would there keep dead stages on the disk.
 - **Spare merges stay, at a quarter of their rate.** We first deleted them. The model then kept 72 B a record in layers, where it had settled at 57. And a commit looks for its private keys in each layer that has its repo.
 
+## What it costs
+
+Single runs on four crowded cores, so trust the bytes and the counts.
+
+| One node, a load of 10.8M records | CPU, µs a record | Written, B | Kept as it ends, B | 25 s later |
+|---|---|---|---|---|
+| 886c3343 | 16.7 | 508 | 151 | Not measured |
+| With the index | 19.3 | 625 | 252 | 202 |
+
+The 252 had replaced runs that waited for a flush of their own. They now go after any flush of the store, which was not measured again. The index itself is 54 B a record.
+**So the limit of 1.4 times the bytes is met only just after a load.** The last release settles at 120 to 137 B, and against that the model keeps 1.5 to 1.7 times. That takes a smaller index, such as posting lists would give.
+
+| The model's 64 shards, 12M records | Ingestions | Tables flushed | Time in flushes, s | Written, B a record |
+|---|---|---|---|---|
+| No index | 248 | 307 | 6.2 | 156 |
+| The index | 149 | 270 | 5.9 | 195 |
+| And merges through the memtable | 0 | 401 | 6.7 | 202 |
+
+Takings were 12.5% of that last run's CPU, a third of it in fetching their layers. With every core busy they fell 1,400 layers behind. We did not time applies before and after.
+
+With the index in place, the 64 open layers were most of a read: 42% of summing, and 70% of a scan. A count now tests one bit in each, and a scan searches an array of the keys' first bytes.
+
+## What went wrong
+
+- A merge read a run that an earlier merge had left half consumed from the start of its block, and so counted some shares twice. The model test found that in its first six seeds.
+- Merges first waited while the store had over three memtables. A new store has that many small ones, and never flushes them, so they waited for ever.
+
+## What is left
+
+- Words have no posting lists. Their entries are rows like any others.
+- Rankings still read each shard's layers.
+- By the model, 2,500 cold counts a second have the whole index of 1.5 TB written anew twice a day, for good. A lower `readWorth` for large merges would trade that for more runs.
+- The scrub does not read the runs. Damage is found by the read or the merge that meets it, and then costs the whole index.
+
 ## For counts of ranges, later
 
 Every entry carries its repo and shard in the key, and a walk yields them in order without reading values or owners. So counting a range, or its distinct repos, is a walk into a bitmap.

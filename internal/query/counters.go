@@ -29,7 +29,7 @@ func listCounters(g groupRead[Range]) (page counterPage, _ error) {
 	var stop error
 	rows.Counters(g.args[0], func(c Counter) bool {
 		if c.Value == 0 {
-			zeros++
+			zeros, stop = zeros+1, g.room.pass()
 		} else {
 			page.Counters, stop = append(page.Counters, c), g.room.use(len(c.Key))
 		}

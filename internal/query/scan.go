@@ -54,7 +54,7 @@ func fillPage(r scanRequest, room *room, scan func(layers.Visit)) (page scanPage
 	scan(func(e IndexEntry, s store.Shard) bool {
 		if e.DID != "" {
 			page.Entries, stop = append(page.Entries, e), room.use(bytesOf(e))
-		} else if hidden[s], stop = hidden[s]+1, room.ctx.Err(); hidden[s] == r.MaxHidden {
+		} else if hidden[s], stop = hidden[s]+1, room.pass(); hidden[s] == r.MaxHidden {
 			page.Stopped = e.Cursor
 		}
 		return stop == nil && page.Stopped == nil && len(page.Entries) < r.Limit

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
 )
@@ -63,7 +64,7 @@ func scanLists(g groupRead[scanRequest], r scanRequest, all *layers.Scanner) (pa
 		more, err := fillPage(r, room, func(fn layers.Visit) {
 			rows.ScanList(r.Range, l.Number, repo, func(e IndexEntry, s store.Shard) bool { return (end == nil || order(e.Cursor, end) < 0) && fn(e, s) })
 		})
-		if err = cmp.Or(err, room.ctx.Err()); err != nil || len(more.Entries) == 0 && more.Stopped == nil {
+		if err = cmp.Or(err, sched.Step(room.ctx)); err != nil || len(more.Entries) == 0 && more.Stopped == nil {
 			return err
 		}
 		if page.Entries, end = mergePages(map[int]scanPage{0: page, 1: more}, r.Limit, order); len(page.Entries) < r.Limit {

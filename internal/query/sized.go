@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/version"
 )
@@ -28,6 +30,7 @@ var errNoRoom = errors.New("the answer does not fit the room that its caller has
 type room struct {
 	ctx        context.Context
 	size, used int
+	passed     int
 }
 
 // use counts an entry of n bytes. It also fails once the caller has left.
@@ -36,6 +39,12 @@ func (r *room) use(n int) error {
 		return errNoRoom
 	}
 	return r.ctx.Err()
+}
+
+// pass counts a row that gives no entry. A group may pass over very many, so it lets more urgent work have the core.
+func (r *room) pass() error {
+	r.passed++
+	return cmp.Or(r.ctx.Err(), sched.StepAt(r.ctx, r.passed))
 }
 
 type sizedRequest[Req any] struct {
