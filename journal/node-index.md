@@ -87,6 +87,7 @@ With the index in place, the 64 open layers were most of a read: 42% of summing,
 
 ## What is left
 
+- **Loads were slower** in three runs of `serve/deep`: 0.46 to 0.80 times the records a second, for 1.26 to 1.62 times the CPU. That is not traced. The suspects are the extra writes, and flushes that fall behind with the merges in them.
 - Words have no posting lists. Their entries are rows like any others.
 - Rankings still read each shard's layers.
 - By the model, 2,500 cold counts a second have the whole index of 1.5 TB written anew twice a day, for good. A lower `readWorth` for large merges would trade that for more runs.
