@@ -1,7 +1,7 @@
 package cluster
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/fitness"
@@ -12,7 +12,8 @@ import (
 const (
 	// A node with fullBusy of its cores in use has none to spare.
 	fullBusy = 0.8
-	// A relieved node counts as such until it has kept up, with under calmBusy of its cores, for calmAfter.
+	// A relieved node counts as such until it has kept up, with under calmBusy of its cores, for calmAfter,
+	// and for as long as the leads that it had would fill its cores again.
 	calmBusy  = 0.6
 	calmAfter = time.Minute
 )
@@ -30,16 +31,26 @@ func (w workload) behind() bool { return w.Backlog > fitness.Behind }
 
 // gauge is what a node keeps to know its workload.
 type gauge struct {
-	meter  machine.Meter
-	calmAt atomic.Pointer[time.Time] // when it stops counting as relieved
+	meter machine.Meter
+
+	mu     sync.Mutex
+	calmAt time.Time // when it stops counting as relieved
+	had    int       // leads, before that began
 }
 
-func (g *gauge) relieved(now time.Time) { g.calmAt.Store(new(now.Add(calmAfter))) }
+func (g *gauge) relieved(now time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.calmAt = now.Add(calmAfter)
+}
 
-func (g *gauge) read(w workload, now time.Time) workload {
-	calmAt := g.calmAt.Load()
-	if w.Relieved = calmAt != nil && now.Before(*calmAt); w.Relieved && (w.behind() || w.Busy >= calmBusy) {
-		g.relieved(now)
+func (g *gauge) read(w workload, leads int, now time.Time) workload {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if w.Relieved = now.Before(g.calmAt); !w.Relieved {
+		g.had = leads
+	} else if w.behind() || w.Busy >= calmBusy || leads > 0 && w.Busy*float64(g.had) >= float64(leads) {
+		g.calmAt = now.Add(calmAfter)
 	}
 	return w
 }
@@ -60,5 +71,9 @@ func (c *Cluster) workload() workload {
 	if c.cfg.Backlog != nil && c.ActiveVersion() >= version.Seventh {
 		w.Backlog = c.cfg.Backlog()
 	}
-	return c.gauge.read(w, time.Now())
+	leads := 0
+	for _, s := range c.host.Statuses() {
+		leads += oneIf(s.Leading)
+	}
+	return c.gauge.read(w, leads, time.Now())
 }

@@ -30,13 +30,14 @@ func newLoadedModel(t *testing.T, nodes int) *loadedModel {
 func (m *loadedModel) run(d time.Duration, cost func(id NodeID, slot int) float64) (p *picture) {
 	for end := m.now.Add(d); m.now.Before(end); m.now = m.now.Add(time.Second) {
 		p = m.picture()
-		busy := map[NodeID]float64{}
+		busy, leads := map[NodeID]float64{}, map[NodeID]int{}
 		for slot, g := range p.groups[:p.Shards] {
 			busy[g.Leader] += cost(g.Leader, slot)
+			leads[g.Leader]++
 		}
 		for id, r := range p.reports {
 			m.backlog[id] = max(0, m.backlog[id]+time.Duration((busy[id]-1)*float64(time.Second)))
-			r.Work = m.gauges[id].read(workload{Busy: min(busy[id], 1), Backlog: m.backlog[id]}, m.now)
+			r.Work = m.gauges[id].read(workload{Busy: min(busy[id], 1), Backlog: m.backlog[id]}, leads[id], m.now)
 		}
 		before := m.moves
 		for from, moves := range m.mover.plan(p, p.up, m.now) {
@@ -55,18 +56,21 @@ func (m *loadedModel) run(d time.Duration, cost func(id NodeID, slot int) float6
 }
 
 func TestANodeThatIsBehindIsRelievedUntilItsWorkEnds(t *testing.T) {
-	m := newLoadedModel(t, 12)
-	slowFirst := func(id NodeID, _ int) float64 { return map[bool]float64{true: 0.25, false: 0.1}[id == 1] }
-	p := m.run(time.Minute, slowFirst)
-	require.False(t, p.anyBehind())
-	require.True(t, p.status().Balanced)
+	for _, slowCost := range []float64{0.25, 0.55} {
+		m := newLoadedModel(t, 12)
+		slowFirst := func(id NodeID, _ int) float64 { return map[bool]float64{true: slowCost, false: 0.1}[id == 1] }
+		p := m.run(time.Minute, slowFirst)
+		require.False(t, p.anyBehind())
+		require.Less(t, p.reports[1].Work.Busy, fullBusy)
+		require.True(t, p.status().Balanced)
 
-	moves := m.moves
-	m.run(20*time.Minute, slowFirst)
-	require.LessOrEqual(t, m.moves, moves+20, "a lead goes back at most once in calmAfter")
+		moves := m.moves
+		m.run(20*time.Minute, slowFirst)
+		require.Equal(t, moves, m.moves, "nothing moves while the work stays the same")
 
-	p = m.run(2*calmAfter, func(NodeID, int) float64 { return 0 })
-	require.GreaterOrEqual(t, p.status().Nodes[0].Leads, 4)
+		p = m.run(2*calmAfter, func(NodeID, int) float64 { return 0.01 })
+		require.GreaterOrEqual(t, len(p.reports[1].Led), 4)
+	}
 }
 
 func TestNothingMovesWithoutCoresToSpareOrForAMoment(t *testing.T) {
