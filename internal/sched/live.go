@@ -164,6 +164,9 @@ func (w *Worker) next(last Lane, took time.Duration) *queuedTask {
 }
 
 func (p *Pool) resize() {
+	// Timers end in bunches. Workers that woke with this one yield once, and then sleep again.
+	runtime.Gosched()
+	runtime.Gosched()
 	counts := []metrics.Sample{
 		{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/not-in-go:goroutines"},
 	}

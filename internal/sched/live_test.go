@@ -90,3 +90,20 @@ func TestTasksThatWaitDoNotHoldUpThePool(t *testing.T) {
 		})
 	}
 }
+
+// Timers that end together make goroutines runnable just as the pool looks, although the core is mostly idle.
+func TestAPoolGrowsForTasksThatSleepOnAnIdleCore(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		const tasks, sleep = 5000, 2 * slice
+		var p Pool
+		var ended sync.WaitGroup
+		began := time.Now()
+		for range tasks {
+			ended.Add(1)
+			p.Go(Commits, began, func(*Worker) { time.Sleep(sleep); ended.Done() })
+		}
+		ended.Wait()
+		require.Less(t, time.Since(began), tasks*sleep/10)
+	})
+}
