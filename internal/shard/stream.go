@@ -139,7 +139,8 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 		gap := s.faults.ownGapAt.Load()
 		l.Directory.AwaitOwnGap(gap, f.At)
 		l.awaitDate(ev.Rev)
-		sampled := i == len(batch.Frames)-1 && ev.Kind == verify.KindCommit // It has waited least for the beat.
+		// The last has waited least for the beat. A backlog's batch can take seconds, in which the node must not seem idle.
+		sampled := (len(batch.Frames)-1-i)%runFrames == 0 && ev.Kind == verify.KindCommit
 		weight := int64(len(f.Data))
 		if !l.isRunning(ev.DID) {
 			weight = max(weight, roomBytes/reposInHand)
