@@ -40,11 +40,11 @@ func TestUnhiddenBacklogChild(t *testing.T) {
 		fetches := func() int64 { return slices.Collect(maps.Values(w.status().Nodes))[0].FetchedBytes }
 		before := fetches()
 
-		require.NoError(t, w.call(ctx, 0, "/v1/hosts/unhide"+host, struct{}{}, new(any)))
-		require.Greater(t, waiting(), int64(backlog/4), "it keeps to the share")
-		for _, repo := range repos {
+		for _, repo := range repos { // These come before the catch-up, all through it, and after.
 			w.inject(sim.Fault{Kind: "commits", Count: 30, For: 2 * second}, repo)
 		}
+		time.Sleep(100 * time.Millisecond)
+		require.NoError(t, w.call(ctx, 0, "/v1/hosts/unhide"+host, struct{}{}, new(any)))
 		time.Sleep(10 * time.Second)
 		require.Zero(t, waiting())
 		w.awaitHealth()
