@@ -22,6 +22,7 @@ On the real programs, with four nodes, six shards and 20,000 to 32,000 records, 
 - **18 rounds, 2,573 comparisons and 26,000 reads during faults.** Kills of one node and of all, a pause, a wipe, a drain, an old disk, a backup and its restore, a hidden host,
   changed collections, and an app's version raised, half raised and rolled back. The index's files were overwritten at random places or deleted under running nodes, and cut short or replaced by older ones under stopped ones.
 - **11 rounds, 1,589 comparisons and 15,000 such reads from 886c3343.** Half of the nodes upgraded, then all, back with writes and a wipe, up again, the raise with a kill, an old disk, and `cluster recover`.
+- **6 rounds and 889 comparisons on five nodes with 32 shards,** after the first two fixes.
 
 An erased account's counters, expiring counters and entries were found in `index/` on three nodes before `erase`, and in no file after it. That held after hiding and unhiding with a kill during
 the erasure, on a drained node, and during a change of the app's version.
