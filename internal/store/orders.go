@@ -36,13 +36,13 @@ func decodeOrder(name string, value []byte) (orders.Order, error) {
 	return orders.Order{Status: orders.Status(value[8:]), Name: name, Place: orders.Place(binary.BigEndian.Uint64(value))}, nil
 }
 
-// NoEarlyList is [Header.Excluded] in a shard from before version.Sixth that took no list.
-const NoEarlyList = 1
+// noEarlyList is [Header.Excluded] in a shard from before version.Sixth that took no list.
+const noEarlyList = 1
 
 // EarlyList is [Header.Excluded] as a leader will save it: a replica can be read before that. Any digest shows that liftings may have left no row.
 func (h *Header) EarlyList() uint64 {
 	if h.Excluded == 0 && h.Format != 0 && h.Format < version.Sixth {
-		return NoEarlyList
+		return noEarlyList
 	}
 	return h.Excluded
 }

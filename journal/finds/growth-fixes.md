@@ -28,7 +28,7 @@ All pass on real nodes after the revert, once each. So does `clone.py`.
 
 - **Lists.** Of 108 variants of two lists, 72 were read like the clean one, and two had no rows. 32 were refused with their line or as empty, among them a title above the columns, `sep=;` and an offset without a colon. One was the bug above, and one broke the test's own script. A host beside a DID, in a column of its own, is a note.
 - **A restore** by this program beside two nodes of 886c3343 ends well, since it has every shard itself. The three deleted pins were of calls that only a restore makes.
-- **Tap's repeated identity event.** `TestASlowClientEndsWithEachAccountsLatestIdentity` is new: late verdicts, renames, takedowns, moves and slow clients, at random. It found nothing. The repeat has the first copy's id, so an app that drops repeats by id gains nothing from it.
+- **Tap's repeated identity event.** `TestASlowClientEndsWithEachAccountsLatestIdentity` is new: late verdicts, renames, takedowns, moves and slow clients, at random. It found nothing, and fails once the repeat is taken out. The repeat has the first copy's id, so an app that drops repeats by id gains nothing from it.
 - **The labels' place, and the merged orders of a salvage** were only read, and their tests run. A saved place is no longer tied to the labeler's host. After a renumbering it can be wrong, which by reading only leaves new labels to the history.
 
 ## Replaced tests

@@ -2,7 +2,6 @@
 package migrate
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 
@@ -61,9 +60,7 @@ func hasNoTrouble(h *store.Header) bool { return h.Repos.Troubled() == 0 }
 
 // Raise fits the header that a new leader has read to this program. It goes out with the first entry.
 func Raise(h *store.Header) {
-	if h.Format != 0 && h.Format < version.Sixth {
-		h.Excluded = cmp.Or(h.Excluded, store.NoEarlyList)
-	}
+	h.Excluded = h.EarlyList()
 	if h.Format < version.Oldest { // Before the fifth release, migration 2 overlooked the returns of format 2.
 		h.Format, h.Changes.AllNumbered = version.Oldest, false
 	}
