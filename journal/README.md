@@ -69,11 +69,11 @@ Each entry is one design decision: the problem, every option with its numbers, a
 
 ## Lag and load
 
+- [One scheduler: idle cores by the millisecond, and little in front of the log](scheduler.md)
+- [One pool for live work](live-pool.md)
 - [How backfill yields](pacing.md)
 - [One lateness, one share](one-share.md)
 - [One beat for a live commit](one-beat.md)
-- [A shorter beat](a-shorter-beat.md)
-- [One pool for live work](live-pool.md)
 - [Checks take turns when a node falls behind](overload.md)
 - [Catching up, and the audit's late commits](catching-up.md)
 - [What stalls a commit, and what starves a Tap client](what-stalls-a-commit.md)
@@ -102,6 +102,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Packs in columns](packs-in-columns.md)
 - [Packs or rows, and folding one into the other](folding.md)
 - [The apps' rows are layers that each replica merges](layers.md)
+- [One sorted index for each node](node-index.md)
 - [Splitting the store, and where old formats live](store-packages.md)
 - [Scrubbing, and what to do about damage](scrub.md)
 - [Sealed private keys](sealed-keys.md)
@@ -135,6 +136,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [A Jetstream cursor over shards that do not wait for each other](jetstream.md)
 - [A seq that holds on every node](jetstream-v2.md)
 - [Where an export's work is done, and how a sink changes its workers](export.md)
+- [Parquet that stays current](export-follow.md)
 - [The PostgreSQL sink](postgres.md)
 - [Exact counts in ClickHouse, which has no transactions](clickhouse.md)
 
