@@ -33,4 +33,15 @@ Skipping the row for a repo whose state counts none was left: a wrong count ther
 ## What is left
 
 - A page of likers allocates 400 KB, half of it in copies of its request for each shard. Collections of garbage then seem to set the p99: slow requests came in bunches, three seconds apart.
-- **A flood of searches now collapses a node.** With the index, `serve.toml` answered 190 a second, and commits lagged by 3.2 s, in one run. Our reading: admission refuses only while reads wait for turns, and most of a search's time is no longer in one.
+
+## A flood of searches
+
+With the index, `serve.toml`'s flood got 190 answers a second, and commits lagged by 3.2 s, in one run. Admission refused only while reads waited for turns. Our reading is that turns had become short, so the queue emptied while requests piled up in their barriers.
+So requests that have not ended are now bounded too, at 48 for a turn, but only while more goroutines want a core than there are turns. That spares an election, for which such a cap had been rejected.
+
+| Answered a second; p99 lag of commits, s. Single runs on a busy machine | 886c3343 | With the index | And the bound |
+|---|---|---|---|
+| Three nodes on four shared cores, 4,000 searches a second | 49; 0.76 | 48; 3.7 | 223; 0.47 |
+| A core each, 2,500 a second (the last on half the data) | 24; 0.37 | 90; 1.3 | 228; 0.26 |
+
+It has not run at full size.

@@ -10,7 +10,7 @@ import (
 
 // A client's request is admitted at its first costly read, before it reserves memory, asks a peer or passes a barrier.
 // It then waits, and begins with its first turn. Requests that have begun go first, so under overload they are only
-// as many as keep the turns busy. Those that wait are bounded here. Nothing is refused while a turn is free, since requests
+// as many as keep the turns busy. Those that wait are bounded here. Nothing is refused while a turn and a core are free, since requests
 // then wait for something else, such as an election.
 
 // ErrOverloaded refuses a request before this node has read anything for it.
@@ -22,6 +22,8 @@ const (
 	burstWait, steadyWait = 400 * time.Millisecond, 40 * time.Millisecond
 	// However long requests take, leastWaiting may wait. However short, mostWaitingPerTurn.
 	leastWaiting, mostWaitingPerTurn = 32, 150
+	// Much of a request's work lies outside its turns. So while every core is wanted, those that have not ended are bounded too.
+	mostUnfinishedPerTurn = 48
 	// A request keeps its place in the queue for so many reads. A peer's call, whose request has waited elsewhere, has headStart.
 	rankedReads, headStart = 16, 100 * time.Millisecond
 )
@@ -30,17 +32,19 @@ type requestKey struct{}
 
 type request struct {
 	gapNotes
+	lasts context.Context // as long as the request
 
 	// The rest is guarded by the lock of turns.
 	rank                    memory.Rank
 	waiting, begun, dropped bool
+	counted                 bool // among the unfinished
 	firstQueued             time.Time
 	queued                  int
 }
 
 // ForRequest marks the reads of one request. None can get [ErrOverloaded] once one has had a turn, so no work is done in vain.
 func ForRequest(ctx context.Context) context.Context {
-	return context.WithValue(ctx, requestKey{}, &request{rank: max(memory.ClaimOf(ctx).Rank(), memory.Known)})
+	return context.WithValue(ctx, requestKey{}, &request{lasts: ctx, rank: max(memory.ClaimOf(ctx).Rank(), memory.Known)})
 }
 
 func requestOf(ctx context.Context) *request {
@@ -63,11 +67,12 @@ func (r *request) rankAt(now time.Time) time.Time {
 }
 
 type admission struct {
-	waiting  int
-	byRank   [memory.Stranger + 1]int // of those
-	cost     time.Duration            // the mean time in turns from one request's beginning to the next's
-	spent    time.Duration            // in turns, since the last began
-	queuedAt time.Time                // since when the queue has not been empty
+	waiting    int
+	byRank     [memory.Stranger + 1]int // of those
+	unfinished [memory.Stranger + 1]int // by rank, whether they wait or have begun
+	cost       time.Duration            // the mean time in turns from one request's beginning to the next's
+	spent      time.Duration            // in turns, since the last began
+	queuedAt   time.Time                // since when the queue has not been empty
 }
 
 // rivalsOf counts the waiting requests for which r may be refused.
@@ -86,8 +91,17 @@ func (t *turns) admit(ctx context.Context) (done func(), _ error) {
 	defer t.mu.Unlock()
 	if r == nil || r.waiting || r.begun {
 		return func() {}, nil
-	} else if t.isFullLocked(t.rivalsOf(r)) {
+	} else if t.isFullLocked(t.rivalsOf(r)) || !r.counted && t.isCrowdedLocked(r) {
 		return nil, ErrOverloaded
+	}
+	if !r.counted && r.lasts.Done() != nil {
+		r.counted = true
+		t.unfinished[r.rank]++
+		context.AfterFunc(r.lasts, func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.unfinished[r.rank]--
+		})
 	}
 	r.waiting, r.dropped = true, false
 	t.waiting++
@@ -97,6 +111,14 @@ func (t *turns) admit(ctx context.Context) (done func(), _ error) {
 		defer t.mu.Unlock()
 		t.endWaitLocked(r)
 	}, nil
+}
+
+func (t *turns) isCrowdedLocked(r *request) bool {
+	rivals := 0
+	for _, n := range t.unfinished[:r.rank+1] {
+		rivals += n
+	}
+	return rivals >= mostUnfinishedPerTurn*t.size && t.coresInUse() > t.size
 }
 
 func (t *turns) isFullLocked(waiting int) bool {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -84,5 +85,32 @@ func TestStrangersGetNoOtherClientRefused(t *testing.T) {
 		c.running.Wait()
 		require.Equal(t, 40, c.answered)
 		require.Greater(t, int(refused.Load()), 3000)
+	})
+}
+
+func TestRequestsThatWorkOutsideTheirTurnsAreBoundedWhileTheCoresAreFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		busy := 0
+		turns := &turns{size: 1, coresInUse: func() int { return busy }}
+		begin := func(ctx context.Context) error {
+			ctx = ForRequest(ctx)
+			done, err := turns.admit(ctx)
+			if err != nil {
+				return err
+			}
+			defer done()
+			began, err := turns.take(ctx, false)
+			turns.give(began)
+			return err
+		}
+		ctx, end := context.WithCancel(t.Context())
+		for range mostUnfinishedPerTurn + 1 {
+			require.NoError(t, begin(ctx), "with idle cores they wait for something else")
+		}
+		busy = 10
+		require.ErrorIs(t, begin(ctx), ErrOverloaded)
+		end()
+		synctest.Wait()
+		require.NoError(t, begin(t.Context()))
 	})
 }
