@@ -28,6 +28,7 @@ A step can wait for the log, the disk or an app. A fixed pool would let one hung
 
 In a trial on four cores, 5,000 tasks a second each spun for 150 µs and slept for 1, 2 or 4 ms. By the run queue alone p99 was 0.8, 1.5 and 0.15 s, since sleepers wake together and look like a queue. Counting free cores too made it 21 to 27 ms.
 With system calls of 2 to 4 ms in place of sleeps, the pool and plain goroutines alike fell seconds behind in some trials. Our guess is that Go's monitor was slow to take those cores back. No real slow disk was tried.
+On one core that was not enough, so the pool yields twice before it looks ([the test](finds/growth-scheduler.md)).
 
 Waiting workers are bounded by what callers have in hand: 256 repos for each shard and source, and a page of chores.
 

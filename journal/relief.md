@@ -37,3 +37,5 @@ and for those last 12 s the cluster applies 65% of its best. A slow node also ne
 
 **What is given up.** Leads no longer follow spare cores during a load that makes no commit late. That gain was never measured.
 **Not built:** a handoff that first lets the shard's open downloads end.
+
+**A node that stays slow** looked calm once it had few leads, and got them all back. It now stays relieved while those that it had would fill its cores ([the test](finds/growth-scheduler.md)).
