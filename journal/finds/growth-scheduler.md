@@ -21,8 +21,8 @@ Each scene ran once, so the times are rough.
 - **Floors add up to 2.7 cores on any node of four or fewer.** So on one or two cores live commits need not go first. A backup and an erasure halved the rate above.
 - **`unhide` can hold the stream's cursor.** After 40 s of hiding at 2,000 commits/s the oldest event waited 12 s, and a lead moved. Other hosts' commits were at most 0.7 s late. Up to four repos a shard stand still while their pages wait among the chores, and a catch-up takes no room in the log.
   We tried a bound of one page in hand for each core. Its one run shared the cores with a compiler, and was worse (36 s, and 11 s for other hosts), so it was dropped.
-- **`unhide` can cost fetches.** About 300 were made for 700 repos, and `TestUnhiddenBacklogSeeds -from 5 -seeds 1`, which is not among the default seeds, fails on "new commits are no gap".
-  Our guess: an `ActiveOnly` app gets the repo back before its inbox is read, so a new commit or a listing's row looks like a gap meanwhile. Counting that time as part of the catch-up did not mend seed 5, so it was dropped.
+- **`unhide` can cost fetches.** About 300 were made for 700 repos, and `TestUnhiddenBacklogSeeds` fails on "new commits are no gap" with seeds 4, 5 and 6 of the first nine. It plays only seed 1 by default.
+  Our guess: an `ActiveOnly` app gets the repo back before its inbox is read, so a new commit or a listing's row looks like a gap meanwhile. Counting that time as part of the catch-up (in `joinsBacklog` and `wake`) mended seeds 4 and 6, but not 5. It is not in yet, since the engine's tests had not run on it.
 - In our run of `gray --steps cpu`, with five nodes on four cores, 97 commits took 5 to 7 s.
 
 ## What held
