@@ -20,6 +20,8 @@ const (
 	period = 100 * time.Millisecond
 	// targetLatency is the most that 99 goroutines in 100 should wait for a core. A commit waits about ten times on its way.
 	targetLatency = 2 * time.Millisecond
+	// A wait of crowdedLatency is one behind several goroutines that take no steps. That verdict holds for crowdedLasts.
+	crowdedLatency, crowdedLasts = 20 * time.Millisecond, time.Second
 )
 
 // cores deals out steps while fewer goroutines are busy than a limit. It asks the runtime how many are, so work that
@@ -43,6 +45,7 @@ type cores struct {
 	limit     float64
 	latency   time.Duration
 	steeredAt time.Time
+	crowdedAt time.Time
 	spent     time.Duration // since then
 	used      float64       // in cores
 }
@@ -212,6 +215,9 @@ func (c *cores) steerLocked(now time.Time) {
 	} else {
 		c.limit += c.count / 16
 	}
+	if c.latency > crowdedLatency {
+		c.crowdedAt = now
+	}
 	// The network is polled at once only while a core is idle.
 	c.limit = max(min(c.limit, c.count-1), c.count/4, 1)
 }
@@ -227,4 +233,16 @@ func (c *cores) state() State {
 		s.Share, s.Overloaded = hundredths(c.limit), c.waiting > 0 && now.Sub(c.idleAt) > time.Second
 	}
 	return s
+}
+
+// Crowded reports whether commits have just waited long for a core. Work that cannot take steps must then make do with fewer.
+func (s *Scheduler) Crowded() bool {
+	if s == nil {
+		return false
+	}
+	c, now := s.cores, time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.steerLocked(now)
+	return c.flowing(now) && now.Sub(c.crowdedAt) < crowdedLasts
 }

@@ -121,9 +121,11 @@ func TestALongWaitForCoresNeverComesToCountAsUsual(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		require.InDelta(n.t, testCores/4, n.flood(Load)[Load], 0.2)
 		require.InDelta(n.t, testCores-1, n.flood(Read)[Read], 0.3)
+		require.True(n.t, n.Crowded())
 		n.wait.Store(0)
 		n.flood(Load)
 		require.InDelta(n.t, testCores-1, n.flood(Load)[Load], 0.3)
+		require.False(n.t, n.Crowded())
 	})
 }
 
