@@ -87,6 +87,13 @@ The consumer's node loaded a ninth as fast as another meanwhile, since a seventh
 It has the greatest weight, so it no longer shares cores evenly with loads. Its held copy is now unpacked, hashed and compared on three goroutines: one comparison of 600,000 records took 0.49 to 0.72 s against 0.80 to 0.94, on busy cores.
 The apps still get a change on one goroutine, and a large difference is still computed once for the log and once for each app. The 69 s after a failover were not measured again.
 
+## A flood of searches
+
+One node of two cores, with 1,500 commits/s and 256 connections of searches that take about 0.1 s each, had a p99 lag of 2.1 and 5.5 s, against 0.22 and 0.33 on 886c3343. Hardly a search was answered by either.
+We guessed that long reads, which take no steps within a shard, had widened the reads' turns. Fewer turns while scheduler latency is over 20 ms gave 2.0 and 3.3 s, so that was not it, though the bound stays.
+The cause was the live pool's yield after each millisecond, which put it behind goroutines that keep a core for ten. Without it the lag was 0.24 and 0.38 s. Yielding only while the pool fills all cores gave 3.6 s.
+So workers now yield only on a node of one core. What that does to Raft in an overload has not been measured.
+
 ## What is left of the old controls
 
 The queue that refuses reads (`query/turns.go`) and the line for strangers (`server/turns.go`) refuse work at entry, and stay. So do strain, the dispatcher's slots and the scrub's rate, which bound disk and memory.

@@ -24,7 +24,7 @@ const (
 var laneWeights = [lanes]time.Duration{Commits: 12, Delivery: 3, Chores: 1}
 
 const (
-	// A task should take a slice at most. A worker yields its core once in a slice, and the pool is resized as often.
+	// A task should take a slice at most. On a node of one core a worker yields it once in a slice, and the pool is resized as often.
 	slice = time.Millisecond
 	// A worker whose task has lasted so many slices, as in an app that hangs, no longer counts.
 	stuckSlices = 20
@@ -132,7 +132,8 @@ func (w *Worker) work(t *queuedTask) {
 		t.run(w)
 		ended := time.Now()
 		took := ended.Sub(began)
-		if began = ended; ended.Sub(yielded) >= slice {
+		// With more cores the pool leaves one to Raft, and a yield only puts commits behind reads that keep theirs ten times as long.
+		if began = ended; ended.Sub(yielded) >= slice && runtime.GOMAXPROCS(0) == 1 {
 			runtime.Gosched()
 			began = time.Now()
 			yielded = began
