@@ -82,6 +82,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Staying inside a memory limit](memory.md)
 - [A floor under the heap](heap-floor.md)
 - [A budget for clients](client-budget.md)
+- [A shorter beat](a-shorter-beat.md)
 
 ## Cost
 
@@ -120,6 +121,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [An account likes a post once](one-fan.md)
 - [Larkfeed's search: scripts without spaces, and keys from the future](search-without-spaces.md)
 - [Backlinks](backlinks.md)
+- [A scenario for data that is larger than memory](reads-at-depth.md)
+- [What a read costs outside the store](reads-outside-the-store.md)
 
 ## Consumers and outlets
 
@@ -175,6 +178,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [One order of orders and liftings](one-order-of-orders.md)
 - [A node's list acts once](lists-act-once.md)
 - [Hidden accounts leave an app's counters](hidden-counts.md)
+- [Reading a list of exclusions](reading-a-list.md)
 
 ## Backups and recovery
 
@@ -220,3 +224,4 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [A billion records on 24 machines](a-billion.md)
 - [Forty million repos on separate machines](forty-million-repos.md)
 - [The release review](release-review.md)
+- [What the fixes of wrong answers cost in lines](lines-of-the-fixes.md)
