@@ -300,7 +300,9 @@ func (d *decider) tend(st *stream, now time.Time) {
 		d.Logger.Warn("the relays do not bring a host's commits", "host", st.host, "reading_its_stream", state.connected)
 	}
 
-	needless := carried && !st.sure.Load() && (state.listening || !st.hasLed && !st.neededAt.Equal(now))
+	// An old commit, as a slow link brings it, does not show that the relays have the newer ones.
+	current := atp.IsCounter(h.newest) || d.Date().Sub(h.newest.Time()) < lateAfter
+	needless := carried && current && !st.sure.Load() && (state.listening || !st.hasLed && !st.neededAt.Equal(now))
 	if st.owner.ctx.Err() != nil || d.Hosts.Banned(st.host) {
 		d.end(st, now)
 		h.endedAt = time.Time{}
