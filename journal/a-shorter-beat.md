@@ -32,3 +32,23 @@ There the disk sets the tail, and no beat matters much. Every stage that only ne
 **The tail's barrier.** Once a second each shard's tail passed a read barrier before it looked, so that one read in 25 waited for a round of Raft. The barrier now runs beside the reads. This came from reading, and is in every row but 886c3343's; it was not timed alone.
 
 **Not built:** closing entries when the pool runs dry. By arithmetic it saves 3 ms, and nodes would no longer share their syncs.
+
+## Against the release
+
+The whole `burst/wide`, alternating on 32 cores, with one simulator and seeds 64201 to 64203. The new build, 1198b0c4, also has the pool, the scheduler and the index.
+
+| | 886c3343 | 1198b0c4 | Target |
+|---|---|---|---|
+| p99 in the worst 10 s | 0.56, 0.68, 0.56 s | 0.17, 0.11, 0.12 s | A third: met. 0.1 s: missed. |
+| The same while a node is killed | 0.39, 0.82, 0.28 s | 0.23, 0.36, 0.37 s | Half: missed |
+| Median | 86, 96, 100 ms | 34, 35, 34 ms | |
+| Greatest, with no fault | 0.79, 1.10, 0.77 s | 0.23, 0.19, 0.19 s | |
+| Records loaded a second meanwhile, in thousands | 491, 498, 529 | 394, 377, 380 | No slower: **missed by a quarter** |
+| Commits timed | 59, 61, 65% | 49, 48, 48% | 75%: all fail on it |
+| The simulator's lateness, p99 | 20, 14, 13 ms | 18, 11, 12 ms | 20 ms: met |
+
+Some of the gain in lag is bought with the slower load. Its cause was not isolated; the scheduler's limits on a busy disk are the suspect.
+The new build's last run was cut by our deadline of 4 minutes, after its traffic, so its final checks did not run. The other five broke no other promise.
+
+The new build's means in ms: read 10, dispatch 3, verify 0.6, queue 1.4, apps 0.2, entry 4, Raft 12, apply 0.4, and feed 25, which includes the last three.
+Applies no longer stall: their p99 is under 10 ms. Raft's is 25 to 50, and the feed's 50 to 250, so the log's sync and the consumer's node are next.
