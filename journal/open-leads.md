@@ -7,7 +7,7 @@
 | What | State |
 |---|---|
 | A flood of searches delayed commits by 3.2 s, where 886c3343 had 0.07 | One full run. Three cures followed (a bound on unfinished requests, scans that yield, fewer turns on crowded cores), with small runs only. Run `serve.toml` again. |
-| A load with the index runs at 0.46 to 0.80 of the rate | Untraced. Suspects: the index's writes, the scheduler's turns at the disk, and merges that go through the memtable (`ingestedBytes = 0` in `layers/mergeoutput.go` undoes that). |
+| A load runs at 0.46 to 0.80 of the rate in `serve/deep`, and at 0.75 in `burst/wide` | Untraced. Suspects: the index's writes, the scheduler's turns at the disk, and merges that go through the memtable (`ingestedBytes = 0` in `layers/mergeoutput.go` undoes that). |
 | Once settled, a node keeps 1.5 to 1.7 times the bytes, by the model | The limit is 1.4. The shards' layers still keep every index row. |
 | A live commit costs about a tenth more CPU | The price of the shorter beat (`a-shorter-beat.md`) |
 
@@ -39,9 +39,10 @@ The older outside groups ran again, mostly on 78e7d597 (`finds/growth-older-case
 
 ## Lag and load (`scheduler.md`, `live-pool.md`, `overload-scenario.md`)
 
+- `burst/wide` has a p99 of 0.11 to 0.17 s, against 886c3343's 0.56 to 0.68. While a node is killed it is 0.23 to 0.37 s, which is not half. The log's sync and the feed set the tail (`a-shorter-beat.md`). The pool's yielding changed after these runs.
 - **`overload.toml` failed** in its one full run, before the scheduler: the worst 5 s had 0.28 to 0.41 of the best rate, with no verdict, election or replay to blame. The pool then had one worker on two cores.
 - The drill's three timelines and the group `heavy` have not run at full size. Small rehearsals of `gray` and `procedures` had 5 to 12 s of lag on full cores, and `exclusions export` took over 2 s.
-- `first-load/millions` has not run to its end. Its first 170 s had a p99 of 0.1 s, but 886c3343's 10 s were not reproduced. A consumer's node spends about 3 cores there on seeks in the change logs.
+- `first-load/millions` has not run to its end. Its first 170 s had a p99 of 0.05 s, but 886c3343's 10 s were not reproduced. A consumer's node spends about 3 cores there on seeks in the change logs.
 - The disk now sets the p99: 0.08 to 0.10 s while it keeps up, and 0.2 to 0.3 s at its limit. Writing loaded bytes once is the next lever.
 - The floors add up to 2.7 cores on any node of four or fewer. An overloaded node of one core was found unfit during a backup, and leads then stayed at 55, 8 and 4.
 - `unhide` costs needless fetches, and held the oldest event for 12 s. `TestUnhiddenBacklogSeeds` fails on seeds 4 to 6; `finds/unhide.patch` mends 4 and 6.
