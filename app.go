@@ -29,6 +29,9 @@ type AppConfig struct {
 	Name    string
 	Version int
 	App     App
+	// Collections, if any, are the only ones whose ops the app gets: names, or prefixes that end in "*". It still gets every
+	// change, perhaps with no op. A new version is then built from those records alone. Raise Version to change the list.
+	Collections []string
 	// ActiveOnly takes an account's records from the app while the account is hidden, so that
 	// counters leave them out. The app gets a [Withdraw], and on the account's return a [Snapshot]
 	// from nothing. Raise Version to change it.
@@ -45,7 +48,7 @@ type AppConfig struct {
 }
 
 func (c AppConfig) inner() app.Config {
-	inner := app.Config{Name: c.Name, Version: c.Version, ActiveOnly: c.ActiveOnly, KeepPrivateKeys: c.KeepPrivateKeys, ClusterVersion: c.ClusterVersion}
+	inner := app.Config{Name: c.Name, Version: c.Version, Collections: c.Collections, ActiveOnly: c.ActiveOnly, KeepPrivateKeys: c.KeepPrivateKeys, ClusterVersion: c.ClusterVersion}
 	if c.App != nil {
 		inner.App = app.Func(func(ctx context.Context, change *app.Change, b *app.Batch) error {
 			return c.App.Apply(ctx, changeOf(change), (*Batch)(b))

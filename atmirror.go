@@ -214,10 +214,11 @@ func (c Config) Validate() error {
 	if err := errors.Join(keptErr, sentErr, kept.CheckOverlap(sent)); err != nil {
 		errs = append(errs, fmt.Errorf("collections: %w", err))
 	}
-	if c.Shards < 0 || c.Replicas < 0 || c.CopyBytes < 0 || c.LogBytes < 0 || c.CacheBytes < 0 || c.IdentityCacheBytes < 0 || c.TapAckTimeout < 0 || c.FeedAge < 0 || c.FeedBytes < 0 {
-		errs = append(errs, errors.New("shards, replicas, sizes, the log's age, the copy rate and the ack timeout cannot be negative"))
+	if c.CopyBytes < 0 || c.LogBytes < 0 || c.CacheBytes < 0 || c.IdentityCacheBytes < 0 || c.TapAckTimeout < 0 || c.FeedAge < 0 || c.FeedBytes < 0 {
+		errs = append(errs, errors.New("sizes, the log's age, the copy rate and the ack timeout cannot be negative"))
 	}
-	return errors.Join(errs...)
+	member := cluster.Config{PeerListen: c.PeerListen, Advertise: c.Advertise, Join: c.Join, Zone: c.Zone, Shards: c.Shards, Replicas: c.Replicas, DeadAfter: c.DeadAfter}
+	return errors.Join(append(errs, member.Validate())...)
 }
 
 func (c Config) engine() engine.Config {
@@ -273,7 +274,7 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 	channel := tap.New(tap.Config{Collections: tapFilter, AckTimeout: cfg.TapAckTimeout, Webhook: webhook, Logger: cfg.Logger})
 	inner := cfg.engine()
 	inner.FS, inner.Net, inner.Clock = on.FS, on.Net, on.Clock
-	inner.Memory, inner.Versions, inner.OnWrite = on.Memory, on.Versions, on.OnWrite
+	inner.Memory, inner.Versions, inner.OnWrite, inner.EraseEvery = on.Memory, on.Versions, on.OnWrite, on.EraseEvery
 	var checker *handles.Checker
 	inner.Register = func(n *engine.Node) {
 		checker = handles.NewChecker(cfg.lookups(on, n.Hosts().UserAgent()))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -43,6 +44,9 @@ func TestThePublicTypesKeepInStep(t *testing.T) {
 		{LogPage{}, query.LogPage{}}, {LogItem{}, query.LogItem{}},
 	} {
 		inner := slices.DeleteFunc(exported(pair[1]), func(name string) bool { return slices.Contains(notForApps, fmt.Sprintf("%T.%s", pair[1], name)) })
+		if i := slices.IndexFunc(inner, func(name string) bool { return strings.HasPrefix(name, "FirstSeen uint64") }); i >= 0 {
+			inner[i] = "FirstSeen struct " // Apps get a time.Time.
+		}
 		assert.Equal(t, inner, exported(pair[0]), "%T", pair[0])
 	}
 }

@@ -35,16 +35,47 @@ func (e *Engine) Resolve(ctx context.Context, didOrHandle string) (did string, e
 // Handle returns the handle that an active account claims, in lower case, and checks it as Resolve does.
 // If ctx ends during the check, that goes on for a later call, and the handle is unchecked.
 func (e *Engine) Handle(ctx context.Context, did string) (handle string, check HandleCheck, err error) {
-	switch repo, err := e.accounts.Repo(ctx, did); {
-	case err != nil:
+	claimed, err := claimOf(e.accounts.Repo(ctx, did))
+	if err != nil {
 		return "", HandleUnchecked, err
-	case !repo.Active:
-		return "", HandleUnchecked, query.Inactive(repo.Status)
-	case !repo.Loaded && repo.Handle == "":
-		return "", HandleUnchecked, ErrNotLoaded
-	default:
-		return strings.ToLower(repo.Handle), HandleCheck(handles.VerdictOf(e.accounts.Check(ctx, did, repo.Handle))), nil
 	}
+	return strings.ToLower(claimed), HandleCheck(handles.VerdictOf(e.accounts.Check(ctx, did, claimed))), nil
+}
+
+func claimOf(repo query.RepoInfo, err error) (handle string, _ error) {
+	switch {
+	case err != nil:
+		return "", err
+	case !repo.Active:
+		return "", query.Inactive(repo.Status)
+	case !repo.Loaded && repo.Handle == "":
+		return "", ErrNotLoaded
+	}
+	return repo.Handle, nil
+}
+
+// Handle is the one that an account claims, in lower case. Show it as the account's only if it is verified.
+type Handle struct {
+	Name  string      `json:"name"`
+	Check HandleCheck `json:"check"`
+}
+
+// Handles is [Engine.Handle] for a batch. It waits a second for lookups. Those that take longer go on for a later call.
+func (e *Engine) Handles(ctx context.Context, dids []string) ([]Result[Handle], error) {
+	repos, err := e.node.Reader("").Repos(ctx, dids)
+	if err != nil {
+		return nil, err
+	}
+	results, claims := make([]Result[Handle], len(dids)), make([]string, len(dids))
+	for i, repo := range repos {
+		claims[i], results[i].Err = claimOf(repo.Value, repo.Err)
+	}
+	for i, verdict := range e.accounts.CheckMany(ctx, dids, claims) {
+		if results[i].Err == nil {
+			results[i].Value = Handle{strings.ToLower(claims[i]), HandleCheck(verdict)}
+		}
+	}
+	return results, nil
 }
 
 // lookups returns a new way to look handles up, with sockets and a pace of its own.

@@ -45,6 +45,8 @@ type Range struct {
 	// With keeps only the entries whose repo also has the same key with each of these in
 	// the place of the prefix. That intersects lists, such as those of a search's words.
 	With [][]byte
+	// Without keeps only those whose repo has it with none of these.
+	Without [][]byte
 	// After is where the previous page ended: the next that came with it, or its last entry's Cursor.
 	After []byte
 	// Reverse reads from the highest key down.
@@ -107,7 +109,7 @@ func (r *Reader) Scan(ctx context.Context, rg Range) ([]IndexEntry, error) {
 	return convert(found, indexEntryOf), err
 }
 
-// ScanPage is Scan with bounded work: among many entries of hidden accounts, or that With leaves out,
+// ScanPage is Scan with bounded work: among many entries of hidden accounts, or that other lists leave out,
 // it returns a short or empty page. Give next as After to go on; it is nil after the last page.
 func (r *Reader) ScanPage(ctx context.Context, rg Range) (entries []IndexEntry, next []byte, err error) {
 	found, next, err := r.inner.ScanPage(ctx, query.Range(rg))

@@ -15,10 +15,13 @@ type Op struct {
 	Prev   CID    // of the old record; none on create
 	Record Record // the new record; nil on delete
 	Old    Record // the old record; nil on create
+	// FirstSeen is when the mirror applied the commit that created the record, to the microsecond. An update keeps it, and a
+	// delete has that of the deleted record. It is zero for a record that came in a snapshot, and not in a commit.
+	FirstSeen time.Time
 }
 
 func opOf(o atp.Op) Op {
-	return Op{Action(o.Action), o.Path, CID(o.CID), CID(o.Prev), Record(o.Record), Record(o.Old)}
+	return Op{Action(o.Action), o.Path, CID(o.CID), CID(o.Prev), Record(o.Record), Record(o.Old), o.FirstSeen.Time()}
 }
 
 // Refused reports whether the mirror has refused the new record's content, as it does one over 1 MiB.
@@ -49,12 +52,16 @@ type Entry struct {
 	Path   string // "collection/key"
 	CID    CID
 	Record Record
+	// FirstSeen is as in [Op].
+	FirstSeen time.Time
 }
 
 // Refused is as in [Op].
 func (e Entry) Refused() bool { return atp.Record(e.Record).StandsFor(atp.CID(e.CID)) }
 
-func entryOf(e atp.Entry) Entry { return Entry{e.Path, CID(e.CID), Record(e.Record)} }
+func entryOf(e atp.Entry) Entry {
+	return Entry{e.Path, CID(e.CID), Record(e.Record), e.FirstSeen.Time()}
+}
 
 // Record is a record's DAG-CBOR block, exactly as its author stored it. It may hold anything.
 //
@@ -98,7 +105,9 @@ func (r Record) Field(path ...string) (Record, bool) {
 
 // Items yields the elements of the array at path, or nothing.
 func (r Record) Items(path ...string) iter.Seq[Record] {
-	return convertEach(atp.Record(r).Items(path...), func(item atp.Record) Record { return Record(item) })
+	return func(yield func(Record) bool) {
+		atp.Record(r).Items(path...)(func(item atp.Record) bool { return yield(Record(item)) })
+	}
 }
 
 // Fields yields the names and values of the map at path, or nothing. A name is not copied, and need not be UTF-8.

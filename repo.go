@@ -17,7 +17,7 @@ type RecordRef struct {
 func (r RecordRef) inner() query.RecordRef { return query.RecordRef(r) }
 
 // Records returns an entry for each reference: the zero one where the record does
-// not exist or is hidden. It refuses a collection that is not kept with [ErrNotKept].
+// not exist or is hidden. One that is not kept or not fetched fails the call, unlike in [Reader.GetRecords].
 func (r *Reader) Records(ctx context.Context, refs []RecordRef) ([]Entry, error) {
 	found, err := r.inner.Records(ctx, convert(refs, RecordRef.inner))
 	return convert(found, entryOf), err
@@ -84,9 +84,13 @@ type RepoInfo struct {
 
 // Repo describes a repo, or returns [ErrUnknownRepo].
 func (r *Reader) Repo(ctx context.Context, did string) (RepoInfo, error) {
-	i, err := r.inner.Repo(ctx, did)
+	info, err := r.inner.Repo(ctx, did)
+	return repoInfoOf(info), err
+}
+
+func repoInfoOf(i query.RepoInfo) RepoInfo {
 	return RepoInfo{
 		i.DID, Rev(i.Rev), CID(i.Head), CID(i.Root), i.Loaded, i.Records, i.Refused, i.Active, i.Status, i.Hidden, i.Handle, i.Host,
 		i.State, i.Why, i.Next, i.NextAt, Rev(i.Newest), i.Buffered, i.Retries, i.Resyncing, i.VerifiedAt,
-	}, err
+	}
 }

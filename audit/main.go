@@ -19,27 +19,31 @@ import (
 )
 
 type recordCommand struct {
-	File      string        `arg:"" help:"Where to write the record."`
-	Nodes     []string      `required:"" help:"HTTP addresses of all nodes that there will be, as host:port."`
-	Password  string        `env:"ATMIRROR_PASSWORD" help:"The nodes' password."`
-	Address   string        `default:"127.0.0.1" help:"IP address at which the nodes reach the network."`
-	Port      int           `default:"3000" help:"The relay's port. The directory's is two higher, and the hosts take 20 more."`
-	Seed      uint64        `required:"" help:"Decides the repos and the traffic."`
-	Rate      float64       `default:"15000" help:"Commits a second."`
-	For       time.Duration `default:"8m" help:"Length of the traffic. Ctrl-C ends it early."`
-	Repos     int           `default:"60000" help:"Accounts. The hosts' limits make their backfill last as long as the traffic."`
-	Records   int           `default:"300" help:"Median size of the repos that get traffic, which decides the frame size."`
-	Relays    int           `default:"1" help:"Relays, each with a part of the hosts. The further ones take the ports after the hosts'."`
-	Late      time.Duration `default:"1m" help:"When the third consumer joins."`
-	OrdersFor time.Duration `help:"How long the operator erases and hides accounts. Default: as long as the traffic."`
-	Gap       time.Duration `help:"When the relay is down for 2 s, and loses its replay window. Default: never."`
-	Settle    time.Duration `default:"10m" help:"How long the mirror may take to match the quiet network."`
+	File          string        `arg:"" help:"Where to write the record."`
+	Nodes         []string      `required:"" help:"HTTP addresses of all nodes that there will be, as host:port."`
+	Password      string        `env:"ATMIRROR_PASSWORD" help:"The nodes' password."`
+	Address       string        `default:"127.0.0.1" help:"IP address at which the nodes reach the network."`
+	Port          int           `default:"3000" help:"The relay's port. The directory's is two higher, and the hosts take 20 more."`
+	Seed          uint64        `required:"" help:"Decides the repos and the traffic."`
+	Rate          float64       `default:"15000" help:"Commits a second."`
+	For           time.Duration `default:"8m" help:"Length of the traffic. Ctrl-C ends it early."`
+	Repos         int           `default:"60000" help:"Accounts. The hosts' limits make their backfill last as long as the traffic."`
+	SpareRequests int           `default:"10" help:"What each host allows in 10 s beyond the backfill's needs."`
+	Records       int           `default:"300" help:"Median size of the repos that get traffic, which decides the frame size."`
+	Relays        int           `default:"1" help:"Relays, each with a part of the hosts. The further ones take the ports after the hosts'."`
+	Late          time.Duration `default:"1m" help:"When the third consumer joins."`
+	OrdersFor     time.Duration `help:"How long the operator erases and hides accounts. Default: as long as the traffic."`
+	OrderPause    time.Duration `default:"5s" help:"Time between the operator's orders."`
+	ReadSlower    int           `default:"1" help:"Makes the readers' pauses this many times as long, up to a second."`
+	HostLimit     int           `help:"The N of a --host-limit HOST=N/5s that the nodes have for the host at --port plus 4."`
+	Gap           time.Duration `help:"When the relay is down for 2 s, and loses its replay window. Default: never."`
+	Settle        time.Duration `default:"10m" help:"How long the mirror may take to match the quiet network."`
 }
 
 func (c *recordCommand) network() sim.Config {
 	const smallHosts, window = 19, 10 * time.Second
 	limits := func(share float64) sim.Limits {
-		return sim.Limits{Limit: 10 + int(share*float64(c.Repos)*window.Seconds()/c.For.Seconds()), Window: sim.Duration(window)}
+		return sim.Limits{Limit: c.SpareRequests + int(share*float64(c.Repos)*window.Seconds()/c.For.Seconds()), Window: sim.Duration(window)}
 	}
 	cfg := sim.Config{
 		Seed: c.Seed, Address: c.Address, BasePort: c.Port,
@@ -67,7 +71,7 @@ func (c *recordCommand) Run() error {
 	context.AfterFunc(interrupted, stop) // so that a second one ends the process
 	rec, err := record.Run(context.Background(), record.Config{
 		Network: c.network(), Nodes: c.Nodes, Password: c.Password, Late: c.Late, OrdersFor: c.OrdersFor,
-		Settle: c.Settle, Stop: interrupted.Done(),
+		OrderPause: c.OrderPause, ReadSlower: c.ReadSlower, HostLimit: c.HostLimit, Settle: c.Settle, Stop: interrupted.Done(),
 	})
 	if err != nil {
 		return err
@@ -77,7 +81,7 @@ func (c *recordCommand) Run() error {
 
 type judgeCommand struct {
 	File    string `arg:"" help:"A record."`
-	Marks   []byte `type:"filecontent" help:"File with a line for each fault or procedure: Unix time; promised lag, -, backup or restore; name."`
+	Marks   []byte `type:"filecontent" help:"File with a line for each fault or procedure: Unix time; promised lag, -, backup, saved, restore, away, back or whole; name."`
 	Verbose bool   `help:"First print every connection, failed request and second."`
 }
 

@@ -88,7 +88,9 @@ type configFile struct {
 func (*configFile) Validate(*kong.Application) error { return nil }
 
 func (c *configFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-	if !isSetting(flag) || len(flag.Tag.Envs) > 0 {
+	// The file's node outranks the variable for listen, which only stands in for it.
+	standIn := flag.Name == "node" && slices.Equal(flag.Tag.Envs, []string{variablePrefix + "LISTEN"})
+	if !isSetting(flag) || len(flag.Tag.Envs) > 0 && !standIn {
 		return nil, nil
 	}
 	if c.values == nil {
@@ -97,7 +99,7 @@ func (c *configFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (
 		}
 	}
 	value := c.values[flag.Name]
-	if value == nil && flag.Name == "node" {
+	if value == nil && flag.Name == "node" && !standIn {
 		value = c.values["listen"] // A node's own file also says where to find it.
 	}
 	switch v := value.(type) {

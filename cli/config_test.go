@@ -54,7 +54,7 @@ func TestFlagBeatsVariableBeatsFile(t *testing.T) {
 	}
 	t.Setenv("ATMIRROR_REPLICAS", "2")
 	t.Setenv("ATMIRROR_JOIN", "a:1, b:2")
-	cfg, err := settings("--replicas", "3")
+	cfg, err := settings("--replicas", "3", "--peer-listen", "a:1")
 	require.NoError(t, err)
 	require.Equal(t, 3, cfg.Replicas)
 	require.Equal(t, 2, cfg.Shards)
@@ -96,6 +96,22 @@ func TestMistakesAreNamed(t *testing.T) {
 	require.ErrorContains(t, err, "two dashes: --relay")
 	_, err = settings("--config", "absent.toml")
 	require.ErrorContains(t, err, "absent.toml")
+}
+
+func TestAClustersWrongSettingIsAMistakeOfUsage(t *testing.T) {
+	for _, flag := range []string{"--shards=9999", "--shards=-1", "--replicas=9", "--zone=a/b", "--join=127.0.0.1:3", "--dead-after=-1s"} {
+		var out bytes.Buffer
+		args := []string{"run", "--config", write(t, required), "--listen", "127.0.0.1:0", flag}
+		require.ErrorAs(t, (&Program{Name: "atmirror"}).Run(t.Context(), args, &out, &out), &usageError{}, flag)
+	}
+}
+
+func TestTheSettingNodeOutranksListenWhereverEachIsSet(t *testing.T) {
+	t.Setenv("ATMIRROR_LISTEN", "127.0.0.1:1")
+	fails(t, "127.0.0.1:2", "status", "--config", write(t, "node = '127.0.0.1:2'"))
+	fails(t, "127.0.0.1:1", "status", "--config", write(t, "listen = '127.0.0.1:2'"))
+	t.Setenv("ATMIRROR_NODE", "127.0.0.1:3")
+	fails(t, "127.0.0.1:3", "status", "--config", write(t, "node = '127.0.0.1:2'"))
 }
 
 func TestDIDList(t *testing.T) {

@@ -134,7 +134,7 @@ func (c *exportCmd) download(ctx context.Context, to *exportTarget, consumer str
 	request = httptrace.WithClientTrace(request, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	stop := func() { cancel(context.Cause(ctx)) }
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(exportGrace, stop) })()
-	frames, err := c.open(request, http.MethodPost, export.Path+url.PathEscape(consumer), export.Request{Version: export.Version, Detail: c.Detail, Collections: m.Collections, Temporary: c.Consumer == ""})
+	frames, err := c.open(request, http.MethodPost, export.Path+url.PathEscape(consumer)+"?"+export.FirstSeenQuery, export.Request{Version: export.Version, Detail: c.Detail, Collections: m.Collections, Temporary: c.Consumer == ""})
 	if err != nil {
 		if connected.Load() && !errors.As(err, new(refusal)) {
 			// It is not dropped here: the name may be another's, or the node may still be creating it.

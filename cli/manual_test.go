@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/alecthomas/kong"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
@@ -17,7 +18,7 @@ import (
 
 var updateManual = flag.Bool("update", false, "rewrite the generated part of the manual")
 
-func TestTheManualHasEveryCommandAndFlag(t *testing.T) {
+func TestTheManualHasEveryCommandAndSetting(t *testing.T) {
 	const (
 		page   = "../docs/reference/configuration.md"
 		renew  = "go test ./cli -run TheManual -update"
@@ -36,48 +37,59 @@ func TestTheManualHasEveryCommandAndFlag(t *testing.T) {
 	require.Equal(t, want, string(text), "run: "+renew)
 }
 
+// The manual leaves most flags and arguments to --help, so each must be described there.
+func TestHelpDescribesEveryFlagAndArgument(t *testing.T) {
+	var help strings.Builder
+	parser, err := kong.New(&commands{}, kong.Vars{"listen": atmirror.DefaultListen}, kong.Writers(&help, &help))
+	require.NoError(t, err)
+	squeeze := func(text string) string { return strings.Join(strings.Fields(text), "") }
+	for _, command := range parser.Model.Leaves(false) {
+		help.Reset()
+		ctx, err := kong.Trace(parser, strings.Fields(command.Path()))
+		require.NoError(t, err)
+		require.NoError(t, ctx.PrintUsage(false))
+		assert.False(t, command.Hidden, command.Path())
+		values := slices.Clone(command.Positional)
+		for _, f := range slices.Concat(command.AllFlags(false)...) {
+			assert.Contains(t, help.String(), "--"+f.Name, command.Path())
+			values = append(values, f.Value)
+		}
+		for _, v := range values {
+			assert.NotEmpty(t, v.Help, "%s: %s", command.Path(), v.Name)
+			assert.Contains(t, squeeze(help.String()), strings.TrimSuffix(squeeze(v.Help), "."), command.Path())
+		}
+	}
+}
+
+// commandReference lists the commands, and the settings of a node. The other commands' flags are left to their --help.
 func commandReference(all []*kong.Node) string {
 	var page strings.Builder
 	escape := strings.NewReplacer("*", `\*`, "|", `\|`).Replace
-	flagTable := func(title string, flags []*kong.Flag) {
-		fmt.Fprintf(&page, "\n### %s\n\n| Flag | Meaning |\n|---|---|\n", title)
-		for _, f := range flags {
-			fmt.Fprintf(&page, "| `%s` | %s |\n", strings.TrimSpace("--"+f.Name+" "+cmp.Or(f.PlaceHolder, strings.ReplaceAll(f.Enum, ",", `\|`))), escape(f.Help))
-		}
-	}
 
-	page.WriteString("\n## Commands\n\n| Command | What it does | Its argument |\n|---|---|---|\n")
+	page.WriteString("\n## Commands\n\n| Command | What it does |\n|---|---|\n")
 	for _, command := range all {
-		usage, argument := command.Path(), ""
+		usage := command.Path()
 		for _, arg := range command.Positional {
 			name := strings.NewReplacer("<", "", ">", "").Replace(strings.ToUpper(arg.Summary()))
 			usage += " " + cmp.Or(escape(strings.ReplaceAll(arg.Enum, ",", "|")), name)
-			if arg.Enum == "" && len(strings.Fields(arg.Help)) > 2 { // "The app." says no more than its name.
-				argument += arg.Help + " "
-			}
 		}
-		fmt.Fprintf(&page, "| `%s` | %s | %s|\n", usage, escape(command.Help), escape(argument))
+		fmt.Fprintf(&page, "| `%s` | %s |\n", usage, escape(command.Help))
 	}
 
 	page.WriteString("\n## Settings of a node\n")
 	settings := all[slices.IndexFunc(all, func(n *kong.Node) bool { return n.Name == "run" })].Flags
 	var groups []string
 	for _, f := range settings {
-		if title := f.Group.Title; !slices.Contains(groups, title) {
-			groups = append(groups, title)
-			flagTable(title, slices.DeleteFunc(slices.Clone(settings), func(f *kong.Flag) bool { return f.Group.Title != title }))
+		if !slices.Contains(groups, f.Group.Title) {
+			groups = append(groups, f.Group.Title)
 		}
 	}
-
-	page.WriteString("\n## Flags of other commands\n")
-	for _, command := range all {
-		// The introduction covers the flags that most commands share.
-		own := slices.DeleteFunc(slices.Clone(command.Flags), func(f *kong.Flag) bool {
-			return slices.Contains([]string{"node", "password", "json"}, f.Name) ||
-				slices.ContainsFunc(settings, func(setting *kong.Flag) bool { return setting.Help == f.Help })
-		})
-		if len(own) > 0 {
-			flagTable("`"+command.Path()+"`", own)
+	for _, group := range groups {
+		fmt.Fprintf(&page, "\n### %s\n\n| Flag | Meaning |\n|---|---|\n", group)
+		for _, f := range settings {
+			if f.Group.Title == group {
+				fmt.Fprintf(&page, "| `%s` | %s |\n", strings.TrimSpace("--"+f.Name+" "+cmp.Or(f.PlaceHolder, strings.ReplaceAll(f.Enum, ",", `\|`))), escape(f.Help))
+			}
 		}
 	}
 	return page.String()

@@ -121,6 +121,9 @@ type Op struct {
 	OldCBOR    []byte `json:"old_cbor"`
 	// Refused says that the new record has only its CID, as one over 1 MiB does. The op that replaces it has no Old.
 	Refused bool `json:"refused"`
+	// FirstSeenUS is when the mirror applied the commit that created the record, in Unix microseconds. An update keeps it,
+	// and a delete has that of the deleted record. It is 0 for a record that came in a snapshot, and not in a commit.
+	FirstSeenUS int64 `json:"first_seen_us,omitempty"`
 }
 
 // Split returns the two halves of the path.

@@ -73,6 +73,12 @@ func TestBackupsAndExportsInSeaweedFS(t *testing.T) {
 	// A restore needs no list, and undoes no order.
 	run("Saved", "backup", bucket+"/mirror")
 	s.awaitReply(s.nodes[2], "/metrics", "atmirror_cluster_backup_age_seconds ")
+	s.await("the schedule's first confirmed list", func() error { // It is apart from the backups, and begins anew if a lead moves.
+		if out, _ := try("restore", "--check", bucket+"/mirror"); !strings.Contains(out, "The folder has the exclusions as of") {
+			return errors.New(out)
+		}
+		return nil
+	})
 	erased, data := s.net.Repo(1).DID(), t.TempDir()
 	run("Earlier backups hold it until", "erase", erased)
 	run("Restored", "restore", bucket+"/by hand", "--data", data, "--backup-to", bucket+"/mirror")

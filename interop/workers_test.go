@@ -44,7 +44,7 @@ func TestSinkIsExactAsItsWorkersChangeAndItsTablesAreUpgraded(t *testing.T) {
 	sink := start(1)
 	sink.Await(t, s.is("SELECT count(DISTINCT did) > 20 FROM records", true))
 	kill(sink)
-	s.exec(`DROP VIEW visible_records; ALTER TABLE records DROP rev, DROP arrived_at;
+	s.exec(`DROP VIEW visible_records; ALTER TABLE records DROP rev, DROP arrived_at, DROP first_seen_at;
 		CREATE VIEW visible_records AS SELECT records.* FROM records JOIN repos USING (did) WHERE status = 'active';
 		CREATE VIEW mine AS SELECT did FROM visible_records`)
 	upgraded := time.Now()

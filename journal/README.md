@@ -96,14 +96,20 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [A start that does not wait for all repos](cold-start.md)
 - [The cost of the last fixes](cost-of-the-last-fixes.md)
 - [The cost of the fixes since the fourth release](cost-of-the-fixes-since-the-fourth-release.md)
+- [What a live commit writes](bytes-of-a-commit.md)
+- [Raft's steps on one goroutine](convoys.md)
+- [Reading an app's private keys for a commit](private-keys.md)
+- [Why loads became slower than in 886c3343](the-slower-load.md)
 
 ## The store
 
 - [Packs keep base32 text as bits](packs.md)
 - [Packs in columns](packs-in-columns.md)
 - [Packs or rows, and folding one into the other](folding.md)
+- [Packs and stages are written once](written-once.md)
 - [The apps' rows are layers that each replica merges](layers.md)
 - [One sorted index for each node](node-index.md)
+- [Posting lists, and what the index's rows cost](posting-lists.md)
 - [Splitting the store, and where old formats live](store-packages.md)
 - [Scrubbing, and what to do about damage](scrub.md)
 - [Sealed private keys](sealed-keys.md)
@@ -120,9 +126,14 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Larkfeed's rows](larkfeed-rows.md)
 - [An account likes a post once](one-fan.md)
 - [Larkfeed's search: scripts without spaces, and keys from the future](search-without-spaces.md)
+- [Larkfeed's search: syntax, counts and rankings](search-syntax.md)
+- [Reads in batches](batches.md)
 - [Backlinks](backlinks.md)
 - [A scenario for data that is larger than memory](reads-at-depth.md)
 - [What a read costs outside the store](reads-outside-the-store.md)
+- [Counting and ranking a range](count-and-rank.md)
+- [When a record was first seen, and what a rebuild costs](first-seen.md)
+- [Counters sent to the shard that owns their key](keyed-counters.md)
 
 ## Consumers and outlets
 
@@ -150,6 +161,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Nodes watch each other, and groups sleep](failure-detection.md)
 - [Peer transport: four connections, and a watchdog that counts bytes](peer-transport.md)
 - [A follower that never caught up](catch-up-flow.md)
+- [Side-loaded entries](side-loaded-entries.md)
 - [Snapshots are pulled, and written in place](snapshots.md)
 - [A rebuild that always ends, and a faster one](rebuilds.md)
 - [Sealed starts, and empty disks that take a seat](sealed-starts.md)
@@ -205,6 +217,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Simulating 30,000 hosts and 40M repos](simulating-the-customer.md)
 - [The simulator's lateness, and the shape of its records](an-honest-measure.md)
 - [The checker: what counts as an excuse, and how we know that it can fail](checker.md)
+- [One recorder of clients' requests](one-recorder.md)
 - [Faults without root, and scenarios that prove them](scenarios.md)
 - [A scenario for the real network](real-network.md)
 - [Offering more than the nodes can apply](overload-scenario.md)
@@ -218,6 +231,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 
 - [The first release's figures, run by run](first-release-figures.md)
 - [Earlier figures](earlier-figures.md)
+- [The sixth release's figures, run by run](sixth-release-figures.md)
 - [The burst, the rebuild, the export and the sink, run by run](burst-runs.md)
 - [The scenarios at full size](full-size-runs.md)
 - [An independent check on five machines](independent-check.md)

@@ -139,3 +139,16 @@ On three small machines with the simulator on a fourth, without Larkfeed, one ru
 
 I take the last two rows for the cost of all connecting at once, but have not shown it. What is left is flat: two system calls, a timer and a cursor for each message.
 Gathering a narrow consumer's commits for longer would save those, at the price of its lag.
+
+## A consumer during a load of small repos
+
+A consumer's node was seen to spend 3 cores on seeks. One node that loaded 300,000 small repos for a consumer of `ops` spent 11% of its CPU on it, and no seek was unusually dear:
+
+| Share | |
+|---|---|
+| 4.0% | Each repo's state, rows and pack: three seeks, and decoding |
+| 3.3% | The tail: a snapshot, the header and a seek for each entry |
+| 3.5% | Each page's header, consumer, first seek and call |
+
+That is about the seventh of the cluster that the large run showed. It hurts only because one node of three bears it all. Reading pages from all replicas in turn would even it out, but sends two thirds of a consumer's history between zones, so it was not built.
+Reading the header once a page would save a fortieth of it. A store of millions of repos was not profiled.

@@ -751,3 +751,19 @@ That is three runs of `REPOS=12000 scenarios/rebuild.sh`, with eight cores a nod
 `scenarios/rebuild.toml` rebuilds a node under traffic and backfill, with the times of the full size in proportion.
 
 About 7.7 KB cross zones for each commit of 5.3 KB, with six nodes in three zones (`scenarios/zones/bytes.toml`, one run). The metric `cross_zone_bytes_total` counts yours.
+
+## The fourth release against the third
+
+The third release ran in turn with the fourth, and both had that release's Larkfeed. CPU is summed over all nodes, and bytes are those of one.
+
+| Measure | Fourth release | Third release | Target |
+|---|---|---|---|
+| Records loaded a second | 945,000 to 1,085,000 | 685,000 to 784,000 | Twice as many |
+| CPU for a record | 12.1 to 14.1 µs | 18.3 to 22.1 µs | Half |
+| Bytes written for a record | 316 to 318 | 407 to 432 | 0.6 times |
+| Bytes kept, as the load ends | 148 to 151 | 171 to 183 | 0.8 times |
+| A node's peak memory in the load | 2.1 to 2.2 GB | 2.0 to 2.1 GB | |
+| CPU for a live commit | 282 to 316 µs | 394 to 524 µs | Half |
+| CPU for loading a small repo | 0.86 to 0.90 ms | 1.27 to 1.43 ms | Half |
+
+Each of these targets was missed.

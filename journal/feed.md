@@ -56,6 +56,18 @@ Throughput held. With 3.96M records and a load average up to 120, three runs gav
 405,000 records a second during a backfill, and 614,000, 540,000 and 484,000 on replay. A fourth
 backfill, with `GOMAXPROCS` left at 32, gave 358,000.
 
+## Pages of a large change
+
+One connection's history had fallen from 1.20 to 1.29 million records a second on 587801a to 0.76 to 0.78, in three alternating runs on 8 quiet cores.
+Most records lie in large repos, whose pages all shards wait for. They had waited in a channel's buffer, and were rendered side by side there.
+That buffer went when waiting pages had to be recalled for an erasure, which left two renderings at a time.
+
+The shard's goroutine now keeps four pages in hand, and offers only the first. A recall drops them all. It reads ahead only while memory is ample,
+since waiting for memory with pages in hand could deadlock. An export's test then failed once in 20 runs: its repo fits in those pages, and its
+stand-in for an erasure did not wait for the feed, as a real one does.
+
+With only this change, four runs each, side by side on 8 cores each: 1.10 to 1.13 million records a second, against 0.84 to 0.86. An earlier run on busy cores had 0.82.
+
 ## Cursors
 
 A cursor is every shard's position with a checksum over the cluster's id and the consumer's name. The

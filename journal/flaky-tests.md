@@ -201,3 +201,18 @@ Such a host now marks answers `unloaded`, and rightly so. The test awaits the sa
 
 `internal/labels` ended once with SIGSEGV inside the race detector, while a synctest bubble ran an `AfterFunc`. By reading Go's runtime, a bubble's timers share one race context, and a timer that is due when it is set runs on its caller's thread. So two threads can use that context at once.
 Those tests now run under the detector as `virtual`'s do: a process each, with one thread. It took 69 s. The other packages with bubbles could still meet this, and none has.
+
+## Eighteen nodes in one process
+
+Under the race detector on crowded cores, `TestAMemberHealsWhicheverFileIsDamaged` and `TestAFlippedByteIsNeverServedByOneOfThree` each failed two runs of two, or were still running after six minutes.
+Their cases ran at once, with three nodes each. In the run that we read, the first test's clusters lost their leaders before any damage was done. Each run took 175 to 291 s of CPU.
+With `-short` the cases now run in turn, as the salvage's do. On the same cores each test then passed in 110 s, with 76 and 82 s of CPU (one run each). `TestPurgedPacksLeaveAQuietClustersFiles` was the next heaviest, and does the same.
+
+`TestAWipeThatDamageStopsSaysSo` took a minute in 5 runs of 150, and else a few seconds. By reading, that is `stuckAfter`, when a compaction of Pebble's own meets the damage first.
+
+## A flipped byte that nothing named
+
+`TestAFlippedByteIsNeverServedByOneOfThree/.packs` once waited in vain for a rebuild, with every read right and every root sound. It flipped the middle byte of the largest file of packs.
+On starved cores, 9 of 96 joined nodes had garbage in the file with the most live packs, and in one the middle byte was garbage. In another 60 runs, with more room, none had.
+The files were exactly two or four times their live size, so we guess that a shard was copied more than once. That is not traced.
+The tests now count only the bytes that rows name, and flip one of those. Their assertions are the same, and all those runs passed.

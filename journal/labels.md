@@ -64,6 +64,7 @@ A labeler that replays at most 1,000 frames and then goes on with new ones was c
 | Read the skips again on a second connection, which began after their later frames were seen | Chosen. Those frames can then only come by replay. Only frames inside a skip are verified, and new labels never wait. |
 
 The shards' place waits before the first open skip, so a failover forgets none. A held place no longer shows a shard that it has missed a batch, so the follower remembers that itself.
+A labeler that allows one connection got 27 to 72 of them in 300 s, where 27 was meant. The check at the history's end raced with the next new frame, and if that frame won, its skip ended the connection at once. The check now goes first: 27 in each of 32 runs.
 The cost for an honest labeler that skips is one short connection in ten seconds, and its history is downloaded twice. The raise to version 7 begins a new run, which brings what earlier programs lost.
 
 **A wrong first try.** A stalled connection was ended by cancelling the whole reading. Shards without labels had not heard the place, so the next connection began where the last had, every seven seconds, for ever. The test with power cuts found it. Now only the socket is closed, and all shards are told first.

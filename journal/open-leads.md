@@ -1,15 +1,17 @@
 # Open leads
 
-`finds/growth-*.md` has the reports of independent, model-run tests of this round's work. `bugs/` has each fix, attempt or argument. [Known issues](../docs/known-issues.md) names the open bugs' tests.
+`finds/growth-*.md` has the reports of independent, model-run tests of this round's work. `bugs/` has each fix, attempt or argument. `git grep ExpectFailure` finds the open bugs' tests.
 
 ## Worse than 886c3343
 
 | What | State |
 |---|---|
-| A flood of searches delayed commits by 3.2 s, where 886c3343 had 0.07 | One full run. Three cures followed (a bound on unfinished requests, scans that yield, fewer turns on crowded cores), with small runs only. Run `serve.toml` again. |
-| A load runs at 0.46 to 0.80 of the rate in `serve/deep`, and at 0.75 in `burst/wide` | Untraced. Suspects: the index's writes, the scheduler's turns at the disk, and merges that go through the memtable (`ingestedBytes = 0` in `layers/mergeoutput.go` undoes that). |
-| Once settled, a node keeps 1.5 to 1.7 times the bytes, by the model | The limit is 1.4. The shards' layers still keep every index row. |
-| A live commit costs about a tenth more CPU | The price of the shorter beat (`a-shorter-beat.md`) |
+| **Tap lapsed in the drill at full load,** although its client acked every event | Its slowest shard's saved position stood still for ten minutes, which was all the log. Each move of the hub holds all repeats anew, but it also stood still through 170 s with no move. The client was told (`finds/growth-final-full-load.md`). Start here. |
+| A load runs at 0.72 to 0.84 of the rate in `burst/wide`, and costs 1.05 to 1.34 times the CPU | The index's takings are 18% of a node (`the-slower-load.md`). The nodes use about 16 of 24 cores in the burst, even with the scheduler's limit raised; that is not traced. In `serve/deep` the rate is level, for 1.21 to 1.28 times the CPU. Part of that gain is only that the scrub's first comparison now comes later. |
+| A node keeps 1.21 to 1.27 times the bytes in `serve/deep`, and by a model up to 1.6 times what 886c3343 settles at | The limit is 1.4. The two builds have not both been left to settle (`posting-lists.md`). |
+| In `serve/deep` the p99 just after the restart of all was 1.63, 2.16 and 1.22 s, against 1.26, 1.88 and 1.52 | Three earlier pairs had 1.13, 1.34 and 2.19 against 1.84, 1.78 and 2.07. The median, and the p99 without readers, are a third lower in each pair. |
+| **A live commit costs 1.22 to 1.37 times the CPU** in `cost.sh`, and writes a third more | The shorter beat explains a tenth, and Larkfeed's version 5 about 4% (`convoys.md`). The rest is not traced. |
+| `getRecord` at 50,000 a second has a p99 of 34 ms, and counts of 100,000 posts 30 ms | One run of `serve.toml`, whose limits are 20 ms. Its flood of searches now passes, with 0.16 s of lag. |
 
 ## Wrong answers that are left
 
@@ -22,42 +24,74 @@ Each has a real attempt in `bugs/`.
 | K106 for stale rows | Checking the root at each read costs 8 to 10,000 times the read. |
 | K114, once the return's entry has left the log | No exact evidence is left. |
 | K178 for Jetstream's second protocol, in half of the losses after the first | A stored count of losses would fix it. |
-| `TestLinkSeeds/23` once folded sound commits into a snapshot | It has not failed since two such causes were fixed, so that it had one of them is a guess. |
+| Intact commits folded into one snapshot | `TestUpgradeSeeds` 63101500 and 63201010, both with relay silences and power cuts. The final state is exact. Not traced. |
+| A hidden, damaged repo that an earlier release's build of an app skipped | It has no mark, so it waits for its account's return or the app's next version. |
 
 The fixes of wrong answers were meant to remove more lines than they add. They **add about 350**, before the last testers' fixes (`lines-of-the-fixes.md`). More must come from one log of orders and one path of recovery.
 
-The older outside groups ran again, mostly on 78e7d597 (`finds/growth-older-cases.md`). `history-2` and K168 have no verdict.
+Of 250 outside cases, 236 pass (`finds/growth-final-releases.md`). Seven must look in `*.packs` too, and K168 needs `KeepPrivateKeys`. The other 14 are known, outdated or unfinished. They ran before the last tuning.
+
+Of 702 fresh seeds in virtual time, **nine fail, and none is fixed.** Besides the two above and three of `unhide`: `TestOverdueSeeds` 63100501 and 63200501 overstate how far repos are behind, `TestOneNodeBehindSeeds` 63100502 finds a slow node unfit, and `TestAllNodesBehindSeeds` 63200501 moves one lead.
 
 ## Voters (`sealed-starts.md`)
 
 - **A wipe that overlaps another machine's reboot waits for `trust-disk`, even with all nodes up.** A rule that went on was built and reverted: with one old disk it lost confirmed writes, and told nobody. The disks are the same in both stories, so only evidence from outside them can help.
-- The last 17 recorded runs used that reverted rule. The first twenty were on starved cores, and left that pair out.
+- Thirty recorded runs at 40 commits/s lost nothing (`finds/growth-final-record.md`). The two in which a wipe met a reboot needed `trust-disk`. They found record-7 and record-8, whose fixes no recorded run or second reader has checked. That checker now allows 5 s for a purge to reach the feed after `untrack`; nobody else has judged that.
 - On three nodes, a node that ends before it has noticed another's loss waits about half the time. Otherwise one machine that is put back with its memory would lose a write.
 - `stop-pair` failed once and `stop-restart-term` once, on crowded cores. Neither is traced.
-- Seven overloaded runs sent 16 or 17 requests in a window that allowed 15. Delays on the way are a guess.
-- The recorder is still a patch (`finds/growth-record.patch`), and its exemption for a hidden host is too wide. `stories.py` and `-plant` have not run.
+- Overloaded runs send 16 or 17 requests in a window that allows 15. In the two that were traced, a request arrived up to 0.73 s after its permit, and none was early.
+- `audit/` lacks the dense recorder's checks of Jetstream, backlinks, rankings, labels, zones, clocks and upgrades (`one-recorder.md`). None of its random runs, on two starved cores, was free of flags for lag or `--host-limit`. In two, an account that migrated during the first load was late; that is not traced.
+- Once, `/readyz` passed on a node that had been deaf for 14 s.
 
 ## Lag and load (`scheduler.md`, `live-pool.md`, `overload-scenario.md`)
 
-- `burst/wide` has a p99 of 0.11 to 0.17 s, against 886c3343's 0.56 to 0.68. While a node is killed it is 0.23 to 0.37 s, which is not half. The log's sync and the feed set the tail (`a-shorter-beat.md`). The pool's yielding changed after these runs.
-- **`overload.toml` failed** in its one full run, before the scheduler: the worst 5 s had 0.28 to 0.41 of the best rate, with no verdict, election or replay to blame. The pool then had one worker on two cores.
-- The drill's three timelines and the group `heavy` have not run at full size. Small rehearsals of `gray` and `procedures` had 5 to 12 s of lag on full cores, and `exclusions export` took over 2 s.
-- `first-load/millions` has not run to its end. Its first 170 s had a p99 of 0.05 s, but 886c3343's 10 s were not reproduced. A consumer's node spends about 3 cores there on seeks in the change logs.
-- The disk now sets the p99: 0.08 to 0.10 s while it keeps up, and 0.2 to 0.3 s at its limit. Writing loaded bytes once is the next lever.
+- `burst/wide` had a p99 of **1.21**, 0.13 and 0.10 s against 886c3343's 0.96, 0.63 and 0.45. The first pair's host was busy, but a stall of 0.77 s also came on a quiet one; neither is traced. While a node is killed it had 0.26 to 0.28 s, which is half in one pair of three. **It still fails:** 52 to 57% of its commits are timed, and 75% takes a million records a second.
+- **`overload.toml` fails on a quiet machine too:** its worst 5 s had 0.73, 0.61 and 0.52 of the best rate, where 0.9 is wanted. It does not collapse.
+- **The drill's `faults` fails at 15,000 commits/s,** with lags of 6.5 to 27 s in seven steps, and with no loss or wrong answer. One node stayed behind for 130 s on 5.4 of its 8 cores, and no lead left it. `gray`, `procedures`, `zones.toml` and the group `heavy` have not run at full size on these programs.
+- Tap's repeats can come 290 s apart, where the judge allows 100. A second saved position would need the holds' times too.
+- After a restart a repo can be fetched although all its commits wait in its inbox (`cold-start.md`).
+- `first-load/millions` has not run to its end. Its first 170 s had a p99 of 0.05 s, but 886c3343's 10 s were not reproduced. A consumer's node spends 11% of its CPU or more on seeks in the change logs.
 - The floors add up to 2.7 cores on any node of four or fewer. An overloaded node of one core was found unfit during a backup, and leads then stayed at 55, 8 and 4.
 - `unhide` costs needless fetches, and held the oldest event for 12 s. `TestUnhiddenBacklogSeeds` fails on seeds 4 to 6; `finds/unhide.patch` mends 4 and 6.
+- An order waits behind its repo's queued commits, so `hide` and `untrack` time out for an account that commits faster than it is applied (K140).
+- While the index is built after the raise, reads on crowded cores were late or refused for 30 to 45 s, and on quiet ones their p99 was 1.3 s for 9 s. Not traced.
 - A move of a lead still breaks off its downloads. The planner's last two fixes have run only in its model.
 - `shard.Leader` has 147 methods: lookups, listings, settings, orders and bulk changes have not moved. `query/turns.go`, `server/turns.go` and the feed keep turns of their own.
-- Not measured with the scheduler: a rebuild under load, the huge repo's 69 s, `identities.toml`. Not tried: crowds of readers, the floors of repairs and merges, a mixed cluster.
+- The disk's turns have met a slow disk only in simulation. The first commit after a quiet minute can find 8 MB in front of it.
+- Not measured with the scheduler: the huge repo's 69 s, `identities.toml`.
+
+## Bytes written once (`written-once.md`, `side-loaded-entries.md`, `convoys.md`)
+
+- Against d3119853 a record takes 0.60 to 0.63 times the bytes and 0.81 to 0.84 times the CPU. **A commit takes 0.95 to 1 times, where 0.9 is wanted.** Compare with the same Larkfeed: version 5 adds 4%. `convoys.patch` gains 4%, and costs lag.
+- A rebuild reaches 31 to 45% of the disk's rate. A load makes 2.5 times as many writes, and has not run on a volume with few.
+- **`cold-restart/full` has never passed** (`cold-start.md`). In one run commits resume after 2.6 s, and nothing is looked up needlessly, but no batch of identities is answered in the sixth second. Leads are uneven after such a restart; `favourites.patch` evens them, but was reverted, and did not pass either. `upgraded` has not run.
+- Nothing is deleted: old packs and large entries of the change log still need the guards of blob files. Folds, and bodies under 64 KB, still go through the log.
+- Fitness does not time the connection for bodies. A follower pulls bodies twice if their entries are sent again.
+- A long view, such as a backup, keeps every file that dies meanwhile. A file that is deleted while open, and never written again, is missed until the daily scrub.
+- Untracking on a nearly full disk can fill it, as before. Erasing a repo in mid-load takes 70 s.
+- Not run: full size, a cold disk, weeks of folds, real `EIO`, and a search of stages for an erased account's app rows. The flush after 512 MB of bodies has no test.
+
+## Counts, rankings and batches (`count-and-rank.md`, `search-syntax.md`, `first-seen.md`)
+
+- `Best` was 24.5, **17.3** and 24.3 times as fast as the old apps, where 20 is wanted; the old time varied, and its own was 194 to 225 ms. Three earlier rounds had 23 to 24. PostgreSQL still ranks twice as fast.
+- In `serve/deep`, ranking a common word takes 0.7 to 1.4 s, and at six a second **67 to 87% go unanswered**. It rereads the counters' pages in two to four batches. `ScanEach` of 25 prefixes and a page of 250 records meet a p99 of 50 ms at no rate. Searches for a common word have fallen from 1,600 to 2,300 a second to 570 to 800, measured on different machines. That is not traced.
+- Phrases and `from:` are counted among the newest 10,000 candidates, and say so. A `ScanEach` of 10,000 prefixes takes up to 10 s in a flood.
+- `serve/batches` times `Handles` without verification, since simulated handles end in `.test`. CI only parses `small/batches`. ClickHouse has no column for the first-seen time.
 
 ## The index and reads (`node-index.md`, `reads-at-depth.md`, `reads-outside-the-store.md`)
 
-- Words have no posting lists. The design that places counters by their key is not built.
-- No old machinery is deleted: the totals' cache stays, and spare merges run at a quarter of their rate. Rankings, `Get`, `Lookup` and lists with a DID still read the shards' layers. Merges over 256 MB still ingest.
-- The scrub does not read the index. One damaged page drops all of it. Placement leaves it out of a shard's size, and no alert says that it has stopped growing.
-- Counts stall for 0.3 to 0.5 s at times, perhaps while runs merge. Under 2,500 cold counts a second, the model merges the whole index 2.3 times a day.
-- `getRecord`'s p99 was 23 ms, against 20. A page of likers allocates 400 KB. Lists are not batched in large clusters.
+- Posts are numbered only in stages (`posting-lists.md`). Counters placed by their key served 1.7 to 3.1 times as much with filters off, in one usable run on a noisy host; repeat that (`keyed-counters.md`).
+- The totals' cache stays, and so do spare merges of commits' layers. Rankings, `Get`, `Lookup` and lists with a DID still read the shards' layers.
+- One damaged page drops all of the index. The followers' ranking is 40 to 60 minutes old at full size. Late in a load the model reads up to 884 blocks.
+- Counts stall for 0.3 to 0.5 s at times. No reader deletes a replaced file any more, which was one suspect. The other is the scenario's own dropping of the page cache.
+- A page of likers allocates 400 KB. Lists are not batched in large clusters.
 - `serve/deep` bounds the page cache by dropping it, and not by a cgroup. The store's share of open files has not run above a limit of 20,000.
+
+## Interfaces
+
+- In a node's first 3 s of answers, each reads a row of every shard (`holdsUnheard`), which adds about 0.5 ms. Keeping the result would weaken a mark.
+- One connection's history had lost a third against 587801a (`feed.md`). It is still about a tenth slower.
+- Against 587801a the export, the history on eight connections, Jetstream's replay and `getRepo` are each a tenth to a quarter slower. Not traced.
 
 ## Current Parquet (`export-follow.md`)
 
@@ -69,6 +103,7 @@ The older outside groups ran again, mostly on 78e7d597 (`finds/growth-older-case
 
 - `internal/hosts` is in three parts, but grew from 11,400 lines to 12,000. Leasing hosts to nodes apart from shards would delete the deputies.
 - `small/real-network` repeats 5.9% of one host's work, so it is not in `twins_test.go`. The early retries in `actor/retry.go` are the suspect (`real-network.md`).
+- A host that states no limit, and allows 30 requests in a fixed minute, refused 101 of the first 173.
 - `real-network/kills` ran once: exact, at 1.74 times the floor against a guessed limit of 1.6.
 - K106's checksum costs about 190 ns a record, and each pack is now read back too.
 - `@atproto/tap` is recognized by its handshake, so that floats do not end it. Take that out once it parses them.
@@ -77,20 +112,32 @@ The older outside groups ran again, mostly on 78e7d597 (`finds/growth-older-case
 
 ## Tests
 
-Nobody but the author has read these changes: the move of `cluster`'s tests to virtual time, `cases/disk_back.py`, the tests that replaced `pace`'s, and the judge's longer excuse for renumbered repeats (100 s, from 40).
+`TestBackupsAndExportsInSeaweedFS` now waits for the schedule's first confirmed list before it erases. That its one failure had this cause is an inference.
+On two cores `internal/virtual` passed in 632 s, over `go test`'s limit, so there it now plays a quarter of each table (271 s). `internal/engine` took 528 s there, which is close too.
+`interop/answers` has a fixed seed, but its faults come on the real clock.
+
+`TestAFlippedByteIsNeverServedByOneOfThree` now lets a member of version 7 rejoin empty after a flipped table; a second reader added the old demand back for version 6.
+The export's test of an erasure now waits for the feed, as a real erasure does. A second reader calls that slightly looser.
+
+The drill's judge is too wide in `held`: a Tap event may be passed whenever its record's last one is a minute old, even with no fault.
+No test holds the manual's limits of words, or has a link's spare capacity found. `finds/growth-manual.md` says which cures only imitated their trigger.
+
+Nobody but the author has read the changes to `TestAnEntryWhoseBodiesNeverCameIsReplaced` and to the reconnecting of `upgrades`' old cursors. The cold start's changes had a reader, and no tester.
 
 These have no successor:
 
 - `TestAnOverloadedNodeServesItsLogWhileQueriesWait`, and `TestUnhiddenBacklogChild`'s check of the pacer's share.
 - Since no cluster runs below version 6: a labeler's second reading after the raise to 6, a recovery with tracks from before it, a loss accepted before it, a restore's list as format 2 noted it, and the raise to 6 of several nodes.
 
-These outside cases are outdated, and have successors: `listed-2`, `K115`, `sinks-7`, `quorum-10`, `quorum-12`, `record-4`. `backup-4` cannot set its scene.
+These outside cases are outdated, and have successors: `listed-2`, `K115`, `sinks-7`, `quorum-10`, `quorum-12`, `record-4`. `backup-4` cannot set its scene. Nor can `listed-8`, until its list of suffixes in `listed/leads_test.go` has `.packs`; it then passes.
 
-On crowded cores, two of `upgrades`' tests of old cursors each failed once with no shard answering. By reading, the feed gives up after `deafAfter` of real time, and they do not connect again.
+The race detector can crash when two threads run one bubble's timers. It did in `TestFaultsWhileResizing`, which now gets one thread there. Other tests in virtual time still have several.
+
+On crowded cores the feed gives up after `deafAfter` of real time. Three readers in `upgrades` still do not connect again: Tap's in `consumersGoOn`, `backlog` and `keeper.readUntil`.
 
 ## From the last round, still open
 
 - **Shards or nodes wait:** K119, K134. **Damage:** K126, K127. **Late:** K118, K132, K133, K136, K140, K150 to K157. **Untraced:** K144 to K149, K196, seed 4419169.
 - A lifted takedown lingers for five minutes after a restore. One moved and deleted account fails apps' reads for minutes after a recovery.
 - By reading: a flood of `/restartz` counts against everybody's sockets, and crowds with the password can starve the sinks.
-- Not run since 886c3343: a record at full load, `go test` on two cores, and the group `slow`.
+- Not run since 886c3343: the group `slow`.

@@ -53,6 +53,21 @@ Such moves are now 3 s apart, and a relieved node takes leads from one that is b
 
 A scaled-down run on four cores says nothing about goodput, since the simulator alone needs a core and a half.
 
+With the scheduler (d3119853), one run on a machine that other work kept about three quarters busy: the best rate was 22,800 commits/s, and the worst 5 s had 0.73, 0.45 and 0.57 of it. The nodes used 5.2 to 5.3 of their 6 cores, and no repo needed a repair.
+The other work began during the run and shared those cores, so this neither shows nor rules out a fault of ours.
+
+## The drill at full size
+
+`faults` ran once on d3119853, at 15,000 commits/s, with a load average of 30 to 100 from other work. **It failed.** No record or count was wrong, and every repo matched in the end.
+
+| Flag | What it was |
+|---|---|
+| Lag | Within 5 s while healthy, and for the pause, the slow disk and the full disk. It reached 6 to 14 s in growth, the power cut, the kill and the cuts, and 64 to 94 s from the old disk on. |
+| Four searches lacked a post | Each account had been hidden, and was due back 7 to 48 s before. That is the lag again. |
+| 27,455 of Tap's events "first came after a later revision" | The two that were traced were repeats, under new ids after an erasure, 144 and 197 s after they had last come. The judge allows 100 s. |
+
+Tap's client was behind from its first load, and its saved position hardly moved in nine minutes: each move of the hub sent all of that again, and held it anew. It reached 92% of the drill's short log.
+
 ## Rehearsals of the drill
 
 Five nodes and the recorder on four cores, which they filled at 600 commits/s. Both runs failed, and were late before any fault too.

@@ -55,4 +55,4 @@ A list costs a page in each run. A count does too, unless the run is small enoug
 | 70 billion | 711 | 237 | 129 |
 
 The first column is one instant, and moves with the rate of merges: at 60 MB/s it was 733, and a second run measured 81 MB/s. Under 2,500 requests a second the model merges the whole index 2.3 times a day, since readers keep paying for it.
-At 24M records it gives 21 runs and 190 blocks where the real one had 10 and 80; the real one had been left to finish its merges.
+[node-index.md](node-index.md#paying-less) has the figures since the rules changed. At 24M records it gives 21 runs and 190 blocks where the real one had 10 and 80; the real one had been left to finish its merges.

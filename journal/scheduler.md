@@ -15,7 +15,7 @@ a pause for merges and a rate for snapshots, each with its own idea of overload.
 | Cores | Work asks for each millisecond, and gets it if the runtime counts fewer busy goroutines than a limit. | The count needs no bookkeeping: work that blocks is not in it, and all that never asks is, so live work, Raft and the collector go first. |
 | The limit | At most the cores less one. It falls by a tenth each 100 ms in which p99 scheduler latency is over 2 ms, to a quarter of the cores. | Go polls the network at once only with an idle core. The count misses calls into C and other programs. |
 | Classes | Weights divide the idle steps. Floors are paid whatever the count. Within a class the oldest goes first, and each step makes it 8 ms younger. | Sharing among 256 loads makes each one's commits wait for all. |
-| Disk | Tables are sent with `sync_file_range`, 2 MB at once for the node, and 256 KB for 30 s after a slow sync. | A sync waits for all that is in the device's queue. |
+| Disk | Tables are sent with `sync_file_range`, 2 MB at once for the node, and down to 256 KB while syncs are slow. It [counts bytes](the-slower-load.md), and no longer turns. | A sync waits for all that is in the device's queue. |
 | Log | A window of bytes, a third as large while commits come, and down to an eighth of that while syncs are slow. | Flushes, compactions and merges all follow from it. |
 | Link | Rates for loads and snapshots, steered by the stream's age. | The queue is in a router. This one stays relative, since clocks differ. |
 

@@ -84,3 +84,15 @@ and paid for a barrier, a call and a seek in each layer. Now 180 runs are read a
 A real shard's 625,000 owners should add 80 ns a row. Both replicas read each row, and the pass rests three times as long, so it takes about two days at 27 billion records and under six at 70 (arithmetic).
 
 Keeping the bitmap from one step to the next would save those 80 ns, but a stale one hides rows from the comparison. Longer runs under the old call were no cure either: its digest is of the encoded rows, and a node of the last release would be outvoted by any other.
+
+## Comparing while commits come
+
+A small mirror under traffic spent 170 of 743 µs a commit on the comparison. Some commit fell into nearly every run between the two replicas' readings, so nearly all went the slow way, with a lookup for each owner.
+
+The digests now leave out the open layer, and the peer leaves out the layers that were published after the asker's reading. So commits no longer show, unless the peer has merged across that line within the 200 ms.
+The open layer is at most an hour old, and its leader then writes it anew from memory, so no lasting row escapes.
+
+In the same run the pass now mostly ends before the measured window: 516 µs a commit, and 0 to 31 for the scrub in six runs. This shortens a pass, and does not make its seconds cheaper, since it rests by time.
+At 15,000 commits/s on 32 cores the scrub took under 1 µs before and after. **So the review's 6 to 18% was most likely one pass that fell into the window,** and no cost of a commit.
+
+Not built: one replica asking both others, which would halve the readings. At full size that is a fifteenth of a core, by arithmetic.

@@ -51,3 +51,5 @@ The last row still misses 5 s. About 4 s go on the verdict and 1.5 s on the fail
 
 `scenarios/zones/bytes.toml`, six nodes in three zones at 2,000 commits/s, counted by proxies between the nodes, one run: **7,666 bytes a commit**, for frames of 5,333. By arithmetic that is 2 TB a day at 3,000 commits/s.
 Two thirds of the frames must cross once to reach their leader, which would be 3,555. The rest was not broken down, and nothing was done to lower it.
+
+With side-loaded entries and Larkfeed 5, one run each: 6,942 bytes on six nodes, and 3,122 on three, where every node reads the relay itself. The sizing guide's bill has these, with a month of 2.63 million seconds.

@@ -48,6 +48,7 @@ func BenchmarkInterfaces(b *testing.B) {
 	}
 	words := slices.SortedFunc(maps.Keys(uses), func(x, y string) int { return uses[y] - uses[x] })
 	word := func(from, n int) string { return url.QueryEscape(words[from+n%50]) }
+	phrase := func(n int) string { return "%22" + word(0, n%5) + "+" + word(5, n%7) + "%22" }
 	scatter := func(from []string, n int) string { return from[n*7919%len(from)] }
 
 	const sync, repo = "/xrpc/com.atproto.sync.", "/xrpc/com.atproto.repo."
@@ -69,6 +70,20 @@ func BenchmarkInterfaces(b *testing.B) {
 		{"counts-100", func(n int) string { return "/larkfeed/counts?" + strings.Join(subjects[n%1000*100:][:100], "&") }},
 		{"search-1-word", func(n int) string { return "/larkfeed/search?q=" + word(0, n) }},
 		{"search-3-common-words", func(n int) string { return "/larkfeed/search?q=" + word(0, n) + "+" + word(50, n) + "+" + word(100, n) }},
+		{"search-top-common-word", func(n int) string { return "/larkfeed/search?sort=top&q=" + word(0, n%5) }},
+		{"search-top-rare-word", func(n int) string { return "/larkfeed/search?sort=top&q=" + word(3000, n) }},
+		{"search-top-phrase", func(n int) string { return "/larkfeed/search?sort=top&q=" + phrase(n) }},
+		{"search-phrase", func(n int) string { return "/larkfeed/search?q=" + phrase(n) }},
+		{"search-without", func(n int) string { return "/larkfeed/search?q=" + word(0, n) + "+-" + word(50, n) }},
+		{"search-from", func(n int) string { return "/larkfeed/search?q=" + word(0, n) + "+from:" + big.DID() }},
+		{"hits-common-word", func(n int) string { return "/larkfeed/hits?q=" + word(0, n%5) }},
+		{"hits-rare-word", func(n int) string { return "/larkfeed/hits?q=" + word(3000, n) }},
+		{"hits-without", func(n int) string { return "/larkfeed/hits?q=" + word(0, n%5) + "+-" + word(50, n) }},
+		{"hits-phrase", func(n int) string { return "/larkfeed/hits?q=" + phrase(n) }},
+		{"hits-from-small", func(int) string { return "/larkfeed/hits?q=from:" + small.DID() }},
+		{"hits-from-big", func(int) string { return "/larkfeed/hits?q=from:" + big.DID() }},
+		{"active-30", func(int) string { return "/larkfeed/active?until=2025-06-01" }},
+		{"active-1500", func(int) string { return "/larkfeed/active?since=2022-11-01&until=2026-12-10" }},
 		{"account", func(int) string { return "/larkfeed/accounts/" + big.DID() }},
 		{"status", func(int) string { return "/v1/status" }},
 	} {

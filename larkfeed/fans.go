@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -34,19 +33,49 @@ type vote struct {
 
 // mayBePacked reports whether a post's key is packedAge older than the change's revision. A repo's revision never
 // falls, so this stays true once it is. Most live likes are of newer posts, and so need no look into the buckets.
-func (w *writer) mayBePacked(uri string) bool {
-	made := atmirror.Rev(parseTID(uri[strings.LastIndexByte(uri, '/')+1:]))
+func (w *writer) mayBePacked(uri []byte) bool {
+	made := atmirror.Rev(parseTID(string(uri[bytes.LastIndexByte(uri, '/')+1:])))
 	return w.change.Rev == 0 || made.Time().Add(packedAge).Before(w.change.Rev.Time())
 }
 
-// netVotes sums the votes for each counter, in place.
+func compareVotes(a, b vote) int {
+	if x, y := binary.BigEndian.Uint64(a.counter[:]), binary.BigEndian.Uint64(b.counter[:]); x != y {
+		return cmp.Compare(x, y)
+	}
+	return bytes.Compare(a.counter[:], b.counter[:])
+}
+
+// sortVotes first deals them out by their first bits. Those are a hash's, so each pile has a few.
+func sortVotes(votes []vote) []vote {
+	piles := uint64(len(votes) / 4)
+	if piles < 2 {
+		slices.SortFunc(votes, compareVotes)
+		return votes
+	}
+	pileOf := func(v *vote) uint64 { return uint64(binary.BigEndian.Uint32(v.counter[:])<<1) * piles >> 32 } // The first bit is always set.
+	ends, sorted := make([]int, piles+1), make([]vote, len(votes))
+	for i := range votes {
+		ends[pileOf(&votes[i])+1]++
+	}
+	for n := range piles {
+		ends[n+1] += ends[n]
+	}
+	for i := range votes {
+		end := &ends[pileOf(&votes[i])]
+		sorted[*end] = votes[i]
+		*end++
+	}
+	start := 0
+	for _, end := range ends[:piles] {
+		slices.SortFunc(sorted[start:end], compareVotes)
+		start = end
+	}
+	return sorted
+}
+
+// netVotes sums the votes for each counter. It spoils its argument.
 func netVotes(votes []vote) []vote {
-	slices.SortFunc(votes, func(a, b vote) int {
-		if x, y := binary.BigEndian.Uint64(a.counter[:]), binary.BigEndian.Uint64(b.counter[:]); x != y {
-			return cmp.Compare(x, y)
-		}
-		return bytes.Compare(a.counter[:], b.counter[:])
-	})
+	votes = sortVotes(votes)
 	net := votes[:0]
 	for _, v := range votes {
 		if n := len(net); n > 0 && net[n-1].counter == v.counter {

@@ -73,3 +73,13 @@ func TestAnAccountCountsOnceHoweverOftenItLikesOrReposts(t *testing.T) {
 		fan.SetStatus("active")
 	}
 }
+
+func TestVotesAreSortedHoweverMany(t *testing.T) {
+	for _, n := range []int{0, 7, 8, 1000} {
+		votes := make([]vote, n)
+		for i := range votes {
+			votes[i].counter = postCounter(postKey(nil, likeTag, fmt.Sprint(i%700)))
+		}
+		require.True(t, slices.Equal(slices.SortedFunc(slices.Values(votes), compareVotes), sortVotes(votes)), n)
+	}
+}

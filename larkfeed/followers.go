@@ -21,20 +21,25 @@ func (w *writer) follow(delta int64) {
 
 func (w *writer) writeFollows() {
 	for account, delta := range w.follows {
-		key, before := append(w.key[:0], account...), int64(0)
-		if w.change.Since != 0 || w.wroteFollows { // A first load has nothing to read.
-			before, _ = binary.Varint(w.batch.Get(key))
-		}
-		after := before + delta
-		if after > 0 {
-			w.batch.Put(key, binary.AppendVarint(key[len(key):], after))
-		} else {
-			w.batch.Delete(key)
-		}
-		w.countOnce(key, before, after)
+		w.tally(append(w.key[:0], account...), delta, w.change.Since == 0 && !w.wroteFollows)
 	}
 	clear(w.follows)
 	w.wroteFollows = true
+}
+
+// tally changes the number of records in a private key, and counts the repo once under that key. A first load has nothing to read.
+func (w *writer) tally(key []byte, delta int64, isFirst bool) {
+	before := int64(0)
+	if !isFirst {
+		before, _ = binary.Varint(w.batch.Get(key))
+	}
+	after := before + delta
+	if after > 0 {
+		w.batch.Put(key, binary.AppendVarint(key[len(key):], after))
+	} else {
+		w.batch.Delete(key)
+	}
+	w.countOnce(key, before, after)
 }
 
 // countOnce moves a counter if the number of the repo's records has left 0 or reached it.

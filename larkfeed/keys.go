@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/binary"
-	"math"
 	"strings"
 
 	"github.com/larkfeed/atmirror"
@@ -21,7 +20,8 @@ const (
 	postTag       = 'p'
 	followerTag   = 'f'
 	collectionTag = 'c'
-	// These start private keys, as followerTag does too.
+	dayTag        = 'd'
+	// These start private keys, as followerTag and dayTag do too.
 	votesTag  = 'v'
 	bucketTag = 'b'
 )
@@ -31,7 +31,7 @@ const (
 	plcChars  = 24
 	plcBytes  = 15
 	tidBytes  = 8
-	hashBytes = 4
+	hashBytes = 6
 )
 
 var plcEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
@@ -62,8 +62,10 @@ func unpackAccount(key []byte) string {
 // the URI's hash, and then the kind, which puts the three side by side. Among five billion posts, the odds that two share one are 1 in 3 million.
 type postCounter [11]byte
 
-func postKey(dst []byte, tag byte, uri string) []byte {
-	sum := sha256.Sum256([]byte(uri))
+func postKey(dst []byte, tag byte, uri string) []byte { return counterOf(dst, tag, []byte(uri)) }
+
+func counterOf(dst []byte, tag byte, uri []byte) []byte {
+	sum := sha256.Sum256(uri)
 	key := postCounter(sum[:])
 	key[0] |= 0x80                               // No tag is as high.
 	key[len(key)-1] = key[len(key)-1]&^3 | tag&3 // The three tags differ there.
@@ -132,17 +134,13 @@ func parseTID(rkey string) uint64 {
 }
 
 // indexKey orders a word's posts by time. The engine adds whose entry it is.
-func indexKey(dst []byte, wordHash uint32, rkey string) []byte {
+func indexKey(dst []byte, wordHash uint64, rkey string) []byte {
 	return appendRKey(wordPrefix(dst, wordHash), rkey)
 }
 
-// reactionsHash takes the place of a word's hash in the entries of reactions. A word that has this hash
-// too does no harm: search reads each post that it finds, and its entries lack the tag that comes next.
-const reactionsHash = math.MaxUint32
-
-// reactionPrefix is followed by the record key of each reaction that a counter counts.
+// reactionPrefix is followed by the record key of each reaction that a counter counts. No word's prefix is as high.
 func reactionPrefix(dst, counter []byte) []byte {
-	return append(wordPrefix(dst, reactionsHash), counter...)
+	return append(append(dst, 0xff, 0xff, 0xff, 0xff), counter...)
 }
 
 // appendRKey keeps the order of time. A record key that is no TID sorts as the oldest, and follows in full.
@@ -155,17 +153,15 @@ func appendRKey(dst []byte, rkey string) []byte {
 	return dst
 }
 
-func wordPrefix(dst []byte, wordHash uint32) []byte {
-	return binary.BigEndian.AppendUint32(dst, wordHash)
+func wordPrefix(dst []byte, wordHash uint64) []byte {
+	return binary.BigEndian.AppendUint64(dst, wordHash<<(64-8*hashBytes))[:len(dst)+hashBytes]
 }
 
-func indexedRKey(key []byte) string { return unpackRKey(key[hashBytes:]) }
+func unpackRKey(packed []byte) string { return string(appendUnpackedRKey(make([]byte, 0, 16), packed)) }
 
-func unpackRKey(packed []byte) string {
-	if tid := binary.BigEndian.Uint64(packed); tid != 0 {
-		return atmirror.Rev(tid).String()
-	}
-	return string(packed[tidBytes:])
+func appendUnpackedRKey(dst, packed []byte) []byte {
+	dst, _ = atmirror.Rev(binary.BigEndian.Uint64(packed)).AppendText(dst) // It never fails, and adds nothing for 0.
+	return append(dst, packed[tidBytes:]...)
 }
 
 func postURI(did, rkey string) string { return "at://" + did + "/" + posts + "/" + rkey }

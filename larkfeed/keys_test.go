@@ -35,16 +35,16 @@ func FuzzPostKey(f *testing.F) {
 func TestUsualKeysAreShort(t *testing.T) {
 	require.Len(t, packedPostKey(nil, likeTag, postURI(alice, someTID)), 24)
 	require.Len(t, accountKey(nil, alice), 16)
-	require.Len(t, indexKey(nil, 1, someTID), 12)
+	require.Len(t, indexKey(nil, 1, someTID), 14)
 	for _, rkey := range []string{someTID, "self", "2222222222222", "zzzzzzzzzzzzz"} {
-		require.Equal(t, rkey, indexedRKey(indexKey(nil, 1, rkey)))
+		require.Equal(t, rkey, unpackRKey(indexKey(nil, 1, rkey)[hashBytes:]))
 	}
 }
 
 func TestWords(t *testing.T) {
 	const text = "Don't ÉCOUTE the lark_2, #Dawn #dawn #1 a#b 東京"
 	require.Equal(t, []string{"don", "t", "écoute", "the", "lark", "2", "dawn", "dawn", "1", "a", "b", "東京"}, slices.Collect(words(text)))
-	require.Len(t, wordHashes(nil, words(text)), 11)
+	require.Len(t, distinctWords(text), 11)
 	require.Equal(t, []string{"dawn"}, hashtags(text))
 	require.True(t, hasAll(text, distinctWords("LARK, écoute")))
 	require.False(t, hasAll(text, distinctWords("lark lar")))

@@ -42,7 +42,8 @@ func TestLabelledPostsAreLeftOut(t *testing.T) {
 	author, _, _ := splitPostURI(own[0].URI)
 	shown := func(want bool, p *post) {
 		t.Helper()
-		for _, path := range []string{"/larkfeed/accounts/" + author, "/larkfeed/search?limit=1000&q=" + url.QueryEscape(distinctWords(p.Text)[0])} {
+		search := "/larkfeed/search?limit=1000&q=" + url.QueryEscape(distinctWords(p.Text)[0])
+		for _, path := range []string{"/larkfeed/accounts/" + author, search, search + "&sort=top", search + "+from:" + author} {
 			require.Equal(t, want, slices.Contains(found(path), p.URI), path)
 		}
 	}

@@ -60,6 +60,10 @@ func truthOf(net *sim.Network) truth {
 	return w
 }
 
+func hasAll(text string, wanted []string) bool {
+	return !slices.ContainsFunc(wanted, func(word string) bool { return !inWords(text).has([]string{word}) })
+}
+
 func TestAnswersAreExactAfterDeletesAndTakedowns(t *testing.T) {
 	m := start(t, mirrortest.Small(testenv.Seed(t), time.Second))
 	before := truthOf(m.Net)
@@ -132,9 +136,10 @@ func TestAnswersAreExactAfterDeletesAndTakedowns(t *testing.T) {
 			worded += len(mirrortest.JSON[results](m, "/larkfeed/search?limit=1000&q="+url.QueryEscape(tag[1:])).Posts) - len(uris)
 		}
 		t.Log(worded, "posts have a tag's word without the tag")
-		q := query{words: distinctWords("#sky_blue day"), tags: hashtags("#sky_blue day")}
+		q, err := parseQuery("#sky_blue day")
+		require.NoError(t, err)
 		for text, want := range map[string]bool{"Day\u3000#Sky_Blue!": true, "day sky blue": false, "#sky #blue day": false, "day a#sky_blue": false, "#sky_blue": false} {
-			require.Equal(t, want, q.matches(text), text)
+			require.Equal(t, want, q.matches(&post{Text: text}), text)
 		}
 	})
 

@@ -18,9 +18,12 @@ import (
 const clockSlack = time.Minute
 
 // firstFutureTID is the lowest record key that is from the future.
-func firstFutureTID(now time.Time) uint64 {
+func firstFutureTID(now time.Time) uint64 { return firstTID(now.Add(clockSlack)) }
+
+// firstTID is the lowest record key of a time.
+func firstTID(t time.Time) uint64 {
 	const clockBits = 10
-	return uint64(now.Add(clockSlack).UnixMicro()) << clockBits
+	return uint64(max(t.UnixMicro(), 0)) << clockBits
 }
 
 // A place in a list is one of these parts, the firstFutureTID of its first page, and the engine's cursor.
@@ -63,9 +66,11 @@ func decodeCursor(cursor string, n int) (before, place []byte, _ error) {
 	return body[:n], append(head, body[n:]...), nil
 }
 
+type scanner func(atmirror.Range) (entries []atmirror.IndexEntry, next []byte, err error)
+
 // datedList is index entries whose keys go on with a TID after their prefix.
 type datedList struct {
-	scan  func(atmirror.Range) (entries []atmirror.IndexEntry, next []byte, err error)
+	scan  scanner
 	tidOf func(atmirror.IndexEntry) uint64
 	now   time.Time // not the machine's, which may be slow
 }

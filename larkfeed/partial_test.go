@@ -44,6 +44,7 @@ func TestAnswersSayThatAnAddedCollectionIsNotFetchedYet(t *testing.T) {
 	check := func(t require.TestingT, want ...string) {
 		for _, path := range append([]string{
 			"/larkfeed/counts?collection=" + likes, "/larkfeed/top", "/larkfeed/followed", "/larkfeed/accounts/" + did, "/larkfeed/search?q=the",
+			"/larkfeed/search?q=the&sort=top", "/larkfeed/hits?q=the", "/larkfeed/hits?q=%22of+the%22", "/larkfeed/active",
 			"/larkfeed/reactions?post=" + postURI(did, someTID), links + "getBacklinks" + link, links + "getBacklinksCount" + link, links + "getBacklinkDids" + link,
 		}, listings...) {
 			resp, err := http.Get(m.URL + path)
@@ -94,9 +95,12 @@ func requireFetchedPostsOnTheFrontPage(ctx context.Context, t require.TestingT, 
 
 // requireEveryReadNotes calls all the methods but those that name their repos, follow a log or read no data.
 func requireEveryReadNotes(t *testing.T, reader *atmirror.Reader, did string) {
-	samples := []any{[][]byte{{1}}, []atmirror.Key{{DID: did, Key: []byte{1}}}, atmirror.Range{}, atmirror.Ranking{Size: 1}, 1}
+	samples := []any{
+		[][]byte{{1}}, []atmirror.Key{{DID: did, Key: []byte{1}}}, atmirror.Range{}, []atmirror.Range{{}}, atmirror.Ranking{Size: 1}, 1,
+		func(dst []byte, _ atmirror.IndexEntry) []byte { return append(dst, 1) },
+	}
 	for method := range reflect.TypeOf(reader).Methods() {
-		if slices.Contains([]string{"Repo", "Records", "EachRecord", "ListRecords", "Log", "Version", "Now"}, method.Name) {
+		if slices.Contains([]string{"Repo", "Records", "EachRecord", "ListRecords", "Repos", "GetRecords", "RecordLists", "Log", "Version", "Now"}, method.Name) {
 			continue
 		}
 		ctx := reads.ForRequest(t.Context())
@@ -106,7 +110,11 @@ func requireEveryReadNotes(t *testing.T, reader *atmirror.Reader, did string) {
 			require.GreaterOrEqual(t, i, 0, method.Name)
 			args = append(args, reflect.ValueOf(samples[i]))
 		}
-		method.Func.Call(args)
+		if method.Type.IsVariadic() {
+			method.Func.CallSlice(args)
+		} else {
+			method.Func.Call(args)
+		}
 		assert.Equal(t, "collections", reads.GapsOf(ctx).String(), method.Name)
 	}
 }

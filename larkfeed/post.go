@@ -17,10 +17,14 @@ type post struct {
 	CreatedAt string `json:"createdAt,omitempty"`
 	// Trend is its likes and reposts of the last hour. Only the front page has it.
 	Trend int64 `json:"trend,omitempty"`
+	// Likes is what a search's top posts are ranked by.
+	Likes *int64 `json:"likes,omitempty"`
+
+	langs []string
 }
 
 func newPost(did string, entry atmirror.Entry) *post {
-	p := &post{URI: "at://" + did + "/" + entry.Path}
+	p := &post{URI: "at://" + did + "/" + entry.Path, langs: languages(entry.Record)}
 	p.Text, _ = entry.Record.Text("text")
 	p.CreatedAt, _ = entry.Record.Text("createdAt")
 	return p
@@ -29,11 +33,7 @@ func newPost(did string, entry atmirror.Entry) *post {
 // each shows fn the posts that are not deleted, hidden or labelled, with their places in uris, until
 // it returns false. A post can be a megabyte, so they are never all in memory at once.
 func (s service) each(ctx context.Context, uris []string, fn func(i int, p *post) bool) error {
-	refs := make([]atmirror.RecordRef, len(uris))
-	for i, uri := range uris {
-		did, rkey, _ := splitPostURI(uri)
-		refs[i] = atmirror.RecordRef{DID: did, Path: posts + "/" + rkey}
-	}
+	refs := refsOf(uris)
 	isLabelled, err := s.labelled(ctx, refs)
 	if err != nil {
 		return err
@@ -46,6 +46,15 @@ func (s service) each(ctx context.Context, uris []string, fn func(i int, p *post
 		i++
 	}
 	return nil
+}
+
+func refsOf(uris []string) []atmirror.RecordRef {
+	refs := make([]atmirror.RecordRef, len(uris))
+	for i, uri := range uris {
+		did, rkey, _ := splitPostURI(uri)
+		refs[i] = atmirror.RecordRef{DID: did, Path: posts + "/" + rkey}
+	}
+	return refs
 }
 
 // fetchedRecords is EachRecord, with the zero entry for a record that a change of collections has yet to bring.

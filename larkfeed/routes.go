@@ -18,6 +18,8 @@ func Routes(mux *http.ServeMux, engine *atmirror.Engine) {
 	mux.Handle("GET /larkfeed/counts", httpjson.WithPartial(s.counts))
 	mux.Handle("POST /larkfeed/counts", atmirror.ReadOnly(httpjson.WithPartial(s.counts)))
 	mux.Handle("GET /larkfeed/search", httpjson.WithPartial(s.search))
+	mux.Handle("GET /larkfeed/hits", httpjson.WithPartial(s.hits))
+	mux.Handle("GET /larkfeed/active", httpjson.WithPartial(s.active))
 	mux.Handle("GET /larkfeed/reactions", httpjson.WithPartial(s.reactions))
 	mux.Handle("GET /larkfeed/top", httpjson.WithPartial(s.top))
 	mux.Handle("GET /larkfeed/followed", httpjson.WithPartial(s.followed))

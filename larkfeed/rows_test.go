@@ -17,7 +17,7 @@ import (
 // The CPU includes making the records.
 func BenchmarkRows(b *testing.B) {
 	seed := uint64(time.Now().Unix())
-	for name, app := range map[string]atmirror.App{"larkfeed": Config.App, "backlinks": backlinks.Config.App} {
+	for name, app := range map[string]atmirror.App{"larkfeed": Config.App, "larkfeed4": version4.App, "backlinks": backlinks.Config.App} {
 		b.Run(name, func(b *testing.B) {
 			w, s, before := newWorkload(seed, int64(*scaleRecords)), openModelStore(b, 1), measure(b)
 			w.app = app

@@ -151,6 +151,7 @@ func (w *workload) firstLoad(i int) firstLoad {
 // nowhere takes the stages of the few repos whose rows are sorted before their end.
 type nowhere struct{ layers.Ahead }
 
+func (nowhere) Packs() bool                    { return true }
 func (nowhere) NewID() uint64                  { return 1 }
 func (nowhere) Writes() (*store.Writes, error) { return store.Shard(0).NewWrites(), nil }
 

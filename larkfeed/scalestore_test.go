@@ -110,6 +110,8 @@ type modelChange struct {
 	writes *store.Writes
 }
 
+func (c *modelChange) Packs() bool { return true }
+
 func (c *modelChange) NewID() uint64 { return c.ids.Add(1) }
 
 func (c *modelChange) Earlier([]byte, []layers.Layer) ([]byte, error) { return nil, nil }

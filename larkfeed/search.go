@@ -1,26 +1,19 @@
 package larkfeed
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"net/http"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/httpjson"
 )
 
 const (
-	maxQueryWords = 16
-	maxQueryBytes = 4 << 10
-	maxResults    = 1000
-	// probePosts is how many of each word's posts are sampled to find the rarest.
-	probePosts = 16
-	// maxCandidates bounds the posts read for one page. A query that would need more, or for
+	maxResults = 1000
+	// maxCandidates bounds the posts read for one answer. A query that would need more, or for
 	// common words that seldom meet, gets a short page with a cursor to go on from.
 	maxCandidates = 10_000
 	// A page also ends once it holds pageBytes of text, or maxReadBytes have been read for it.
@@ -33,96 +26,85 @@ type results struct {
 	Cursor string  `json:"cursor,omitempty"`
 	// Start, if asked for, is a cursor that gives this page again, without the posts that have come since.
 	Start string `json:"start,omitempty"`
+	extent
 }
 
-// query is the words that a post must hold, and those of them that must be its hashtags.
-type query struct {
-	words, tags []string
-	// indexed is what such a post is indexed under.
-	indexed []string
+// extent says how far a count or a ranking got, if it stopped at a bound.
+type extent struct {
+	CutShort bool `json:"cutShort,omitempty"`
+	// Reached, if set, is the time of the last post that was looked at. So were all from then up to the present.
+	Reached time.Time `json:"reached,omitzero"`
 }
 
-func (q query) matches(text string) bool {
-	if !hasAll(text, q.words) {
-		return false
-	} else if len(q.tags) == 0 {
-		return true
+func stoppedAt(tid uint64) extent {
+	return extent{true, atmirror.Rev(tid).Time().UTC()}
+}
+
+// queryOf reads a request's q, and resolves its handles.
+func (s service) queryOf(r *http.Request) (query, error) {
+	q, err := parseQuery(r.URL.Query().Get("q"))
+	if err != nil {
+		return q, err
+	} else if !s.engine.Collections(r.Context()).Has(posts) {
+		return q, fmt.Errorf("%w: %s", atmirror.ErrNotKept, posts)
 	}
-	missing := slices.Clone(q.tags)
-	for have := range eachHashtag(text) {
-		if missing = slices.DeleteFunc(missing, func(tag string) bool { return tag == have }); len(missing) == 0 {
-			return true
+	for _, conditions := range [][]condition{q.all, q.none} {
+		for i, c := range conditions {
+			if c.author == "" {
+				continue
+			} else if conditions[i].author, err = s.engine.Resolve(r.Context(), c.author); err != nil {
+				return q, fmt.Errorf("from:%.80s: %w", c.author, err)
+			}
 		}
 	}
-	return false
+	return q, nil
 }
 
-// search walks the index of the rarest word, newest first, and keeps the posts
-// that match. A cursor is that word's number and a place in its index.
 func (s service) search(r *http.Request) (any, error) {
-	text := r.URL.Query().Get("q")
-	if len(text) > maxQueryBytes {
-		return nil, httpjson.BadRequest("q can be %d bytes long", maxQueryBytes)
-	}
-	q := query{words: distinctWords(text), tags: hashtags(text)}
-	if len(q.words) == 0 {
-		return nil, httpjson.BadRequest("a search needs a word of letters or digits; emoji and punctuation are not searched")
-	} else if len(q.words) > maxQueryWords {
-		return nil, httpjson.BadRequest("a search can have at most %d words", maxQueryWords)
+	ctx, params := r.Context(), r.URL.Query()
+	sort, cursor := params.Get("sort"), params.Get("cursor")
+	if !slices.Contains([]string{"", "latest", "top"}, sort) {
+		return nil, httpjson.BadRequest("sort must be latest or top")
+	} else if sort == "top" && cursor != "" {
+		return nil, httpjson.BadRequest("sort=top takes no cursor; raise the limit for more")
 	}
 	limit, err := httpjson.Limit(r, 25, maxResults)
 	if err != nil {
 		return nil, err
 	}
-	if !s.engine.Collections(r.Context()).Has(posts) {
-		return nil, fmt.Errorf("%w: %s", atmirror.ErrNotKept, posts)
-	}
-	q.indexed = soughtTerms(distinctWords(text))
-	word, after, err := decodeCursor(r.URL.Query().Get("cursor"), 1)
-	if err != nil || word != nil && int(word[0]&^inAllSpellings) >= len(q.indexed) {
-		return nil, errBadCursor
-	}
-	if word == nil {
-		rarest, err := s.rarest(r.Context(), q.indexed)
-		if err != nil {
-			return nil, err
-		}
-		if word = []byte{byte(rarest)}; len(spellings(q.indexed[rarest])) > 1 {
-			word[0] |= inAllSpellings
-		}
-	}
-	found, err := s.walk(r.Context(), q, int(word[0]), after, limit)
+	q, err := s.queryOf(r)
 	if err != nil {
 		return nil, err
 	}
-	if !r.URL.Query().Has("start") {
-		found.Start = ""
-	}
-	return found, nil
+	return inOneVersion(ctx, s.reader, func(isVersion4 bool) (results, error) {
+		src, after, err := s.sourceOf(ctx, q, isVersion4, cursor)
+		if err != nil {
+			return results{}, err
+		} else if sort == "top" {
+			return s.mostLiked(ctx, q, src, limit)
+		}
+		found, err := s.latest(ctx, q, src, after, limit)
+		if !params.Has("start") {
+			found.Start = ""
+		}
+		return found, err
+	})
 }
 
-func (s service) walk(ctx context.Context, q query, word int, after []byte, limit int) (results, error) {
-	found := results{Posts: []*post{}}
+// latest walks the source, newest first, and keeps the posts that match.
+func (s service) latest(ctx context.Context, q query, src source, after []byte, limit int) (results, error) {
+	found, list := results{Posts: []*post{}}, src.newestFirst(s.reader.Now())
 	held, read, full := 0, 0, false // the first two are bytes of text
-	at := word &^ inAllSpellings
-	spelt, others := q.indexed[at:at+1], slices.Delete(slices.Clone(q.indexed), at, at+1)
-	if word != at {
-		spelt, others = spellings(spelt[0]), nil
-	}
 	// Start with what one word needs, and widen if too many posts are discarded.
 	for step, tried := limit, 0; !full && tried < maxCandidates; step, tried = min(4*step, maxResults), tried+step {
-		entries, next, err := s.newest(ctx, spelt, others, after, step)
+		entries, next, err := list.page(after, step)
 		if err != nil {
 			return results{}, err
 		}
-		uris := make([]string, len(entries))
-		for i, e := range entries {
-			uris[i] = postURI(e.DID, indexedRKey(e.Key))
-		}
-		err = s.each(ctx, uris, func(i int, p *post) bool {
-			if read += len(p.Text); q.matches(p.Text) {
+		err = s.each(ctx, src.urisOf(entries), func(i int, p *post) bool {
+			if read += len(p.Text); q.matches(p) {
 				if found.Start == "" {
-					found.Start = encodeCursor([]byte{byte(word)}, justAbove(entries[i].Cursor))
+					found.Start = encodeCursor([]byte{src.list}, justAbove(entries[i].Cursor))
 				}
 				found.Posts, held = append(found.Posts, p), held+len(p.Text)
 			}
@@ -134,60 +116,51 @@ func (s service) walk(ctx context.Context, q query, word int, after []byte, limi
 		if after = next; err != nil || next == nil {
 			return found, err
 		}
-		full = full || len(others) > 0 && len(entries) < step // The engine has been through enough posts.
+		full = full || src.sifts && len(entries) < step
 	}
-	found.Cursor = encodeCursor([]byte{byte(word)}, after)
+	found.Cursor = encodeCursor([]byte{src.list}, after)
 	return found, nil
 }
 
-// newest returns a page of the posts that are indexed under some spellings of a word, less most of those that lack one of the others.
-func (s service) newest(ctx context.Context, spelt, others []string, after []byte, limit int) (entries []atmirror.IndexEntry, next []byte, err error) {
-	return datedList{
-		now: s.reader.Now(),
-		scan: func(r atmirror.Range) ([]atmirror.IndexEntry, []byte, error) {
-			for _, other := range others {
-				if len(spellings(other)) == 1 { // The posts' texts decide about the rest.
-					r.With = append(r.With, wordPrefix(nil, wordHash(other)))
-				}
-			}
-			var lists []atmirror.Key
-			for _, word := range spelt {
-				lists = append(lists, atmirror.Key{Key: wordPrefix(nil, wordHash(word))})
-			}
-			if len(lists) > 1 {
-				return s.reader.ScanMany(ctx, lists, r)
-			}
-			r.Prefix = lists[0].Key
-			return s.reader.ScanPage(ctx, r)
-		},
-		tidOf: func(e atmirror.IndexEntry) uint64 { return binary.BigEndian.Uint64(e.Key[hashBytes:]) },
-	}.page(after, limit)
+func (src source) urisOf(entries []atmirror.IndexEntry) []string {
+	uris := make([]string, len(entries))
+	for i, e := range entries {
+		uris[i] = src.uriOf(e)
+	}
+	return uris
 }
 
-// rarest returns the word whose newest posts are fewest, or reach furthest back.
-func (s service) rarest(ctx context.Context, wanted []string) (int, error) {
-	if len(wanted) == 1 {
-		return 0, nil
-	}
-	scores := make([][]byte, len(wanted))
-	g, ctx := errgroup.WithContext(ctx)
-	for i, word := range wanted {
-		g.Go(func() error {
-			entries, next, err := s.newest(ctx, spellings(word), nil, nil, probePosts)
-			if n := len(entries); n < probePosts && next != nil {
-				scores[i] = []byte{probePosts + 1} // Hidden accounts have used it a lot.
-			} else if n > 0 {
-				scores[i] = append([]byte{byte(n)}, entries[n-1].Key[hashBytes:]...)
+// newestMatches returns the posts that match among the newest maxCandidates, labelled or not. It is for what the engine cannot count or rank.
+func (s service) newestMatches(ctx context.Context, q query, src source) (matches []datedPost, _ extent, _ error) {
+	list, read := src.newestFirst(s.reader.Now()), 0
+	var after []byte
+	for tried := 0; tried < maxCandidates; tried += maxResults {
+		entries, next, err := list.page(after, maxResults)
+		if err != nil {
+			return nil, extent{}, err
+		}
+		uris := src.urisOf(entries)
+		if src.exact {
+			for i, uri := range uris {
+				matches = append(matches, datedPost{src.tidOf(entries[i]), uri})
 			}
-			return err
-		})
-	}
-	err := g.Wait()
-	best := 0
-	for i, score := range scores {
-		if bytes.Compare(score, scores[best]) < 0 {
-			best = i
+			uris = nil
+		}
+		i := 0
+		for record, err := range s.fetchedRecords(ctx, refsOf(uris)) {
+			if err != nil {
+				return nil, extent{}, err
+			} else if !record.CID.IsZero() && q.matches(newPost(entries[i].DID, record)) {
+				matches = append(matches, datedPost{src.tidOf(entries[i]), uris[i]})
+			}
+			if read += len(record.Record); read >= maxReadBytes {
+				return matches, src.extentAt(entries[i].Cursor), nil
+			}
+			i++
+		}
+		if after = next; next == nil {
+			return matches, extent{}, nil
 		}
 	}
-	return best, err
+	return matches, src.extentAt(after), nil
 }

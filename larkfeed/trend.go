@@ -45,7 +45,7 @@ func atMinute(minute int64) time.Time { return time.Unix(60*minute, 0) }
 
 // noteRecent is told of each new like or repost. A node that has just started may have a wrong date,
 // so a key is too old or too new only if the revision, which cannot be far in the future, says so too.
-func (w *writer) noteRecent(counter postCounter, uri string, tid uint64) {
+func (w *writer) noteRecent(counter postCounter, uri []byte, tid uint64) {
 	made := atmirror.Rev(tid).Time()
 	byDate, byRev := w.change.Time.Sub(made), w.change.Rev.Time().Sub(made)
 	if min(byDate, byRev) >= trendFor || max(byDate, byRev) < -clockSlack || len(w.recent) == maxTrendVotes {
@@ -54,7 +54,7 @@ func (w *writer) noteRecent(counter postCounter, uri string, tid uint64) {
 	if w.recent == nil {
 		w.recent = map[postCounter]trendVote{}
 	}
-	if post := trendKey(uri); len(post) > 0 {
+	if post := trendKey(string(uri)); len(post) > 0 {
 		w.recent[counter] = trendVote{post, made.Add(trendFor).Unix()/60 + 1}
 	}
 }

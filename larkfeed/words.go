@@ -11,6 +11,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/text/unicode/norm"
 	"golang.org/x/text/unicode/rangetable"
+
+	"github.com/larkfeed/atmirror"
 )
 
 var hashtagPattern = regexp.MustCompile(`^#((?:[\p{Nd}_]\pM*)*\pL[\pL\pM\p{Nd}_]*)`)
@@ -34,7 +36,30 @@ func firstRune(text string) rune {
 func fold(text string) string { return norm.NFC.String(strings.ToLower(norm.NFC.String(text))) }
 
 // words yields the folded runs of letters and digits in text, with their combining marks. A run is either all unspaced, or not at all.
+// Most are plain ASCII, and need none of Unicode's tables.
 func words(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for start, end := 0, 0; start < len(text); start = end + 1 {
+			var all byte
+			for end = start; end < len(text) && mayBeInWord(text[end]); end++ {
+				all |= text[end]
+			}
+			if all >= utf8.RuneSelf {
+				for word := range unicodeWords(text[start:end]) {
+					if !yield(word) {
+						return
+					}
+				}
+			} else if end > start && !yield(strings.ToLower(text[start:end])) {
+				return
+			}
+		}
+	}
+}
+
+func mayBeInWord(b byte) bool { return (b|0x20)-'a' < 26 || b-'0' < 10 || b >= utf8.RuneSelf }
+
+func unicodeWords(text string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for run := range runs(fold(text)) {
 			start, inUnspaced := 0, isUnspaced(firstRune(run))
@@ -84,11 +109,13 @@ func pieces(word string, n int) (all []string) {
 func terms(text string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for word := range words(text) {
-			parts := []string{word}
-			if isUnspaced(firstRune(word)) {
-				parts = append(pieces(word, 1), pieces(word, 2)...)
+			if !isUnspaced(firstRune(word)) {
+				if !yield(word) {
+					return
+				}
+				continue
 			}
-			for _, part := range parts {
+			for _, part := range append(pieces(word, 1), pieces(word, 2)...) {
 				if !yield(part) {
 					return
 				}
@@ -113,39 +140,88 @@ func distinct(all iter.Seq[string]) []string { return slices.Compact(slices.Sort
 
 func distinctWords(text string) []string { return distinct(words(text)) }
 
-// wordHash is short because a collision only gives search a post to discard.
-func wordHash(word string) uint32 { return uint32(xxhash.Sum64String(word)) }
-
-// wordHashes appends the distinct hashes of some words to an empty slice.
-func wordHashes(dst []uint32, all iter.Seq[string]) []uint32 {
-	for word := range all {
-		dst = append(dst, wordHash(word))
-	}
-	slices.Sort(dst)
-	return slices.Compact(dst)
+// wordHash has 47 bits, since counts trust it. Among a billion words, the odds that a given one shares its hash are 1 in 140,000.
+func wordHash(word string) uint64 {
+	return xxhash.Sum64String(oneSigma(word)) >> (64 - 8*hashBytes + 1)
 }
 
-func hasAll(text string, wanted []string) bool {
-	missing := slices.Clone(wanted)
-	for word := range words(text) {
-		if missing = slices.DeleteFunc(missing, func(w string) bool { return finds(w, word) }); len(missing) == 0 {
+// No word has these, so they set the terms of hashtags and languages apart.
+const tagMark, languageMark = "#", ":"
+
+// eachPostTerm passes fn all that a post is indexed under.
+func eachPostTerm(text string, post atmirror.Record, fn func(term string)) {
+	for term := range terms(text) {
+		fn(term)
+	}
+	for tag := range eachHashtag(text) {
+		fn(tagMark + tag)
+	}
+	for _, lang := range languages(post) {
+		fn(languageMark + lang)
+	}
+}
+
+// languages returns those among a post's first three, which are all that the lexicon allows.
+func languages(post atmirror.Record) (langs []string) {
+	left := 3
+	for item := range post.Items("langs") {
+		code, _ := item.Text()
+		if lang := language(code); lang != "" {
+			langs = append(langs, lang)
+		}
+		if left--; left == 0 {
 			break
 		}
 	}
-	return len(missing) == 0
+	return langs
 }
 
-// finds reports whether a query's word matches one of a post. An unspaced one may be any part that cuts no letter from its marks.
-func finds(wanted, word string) bool {
-	if !isUnspaced(firstRune(wanted)) {
-		return wanted == word || oneSigma(wanted) == oneSigma(word)
+// Greek has a second small sigma for the end of a word, which lowering a capital does not give.
+func oneSigma(folded string) string {
+	if strings.IndexByte(folded, "ς"[0]) < 0 {
+		return folded
 	}
-	for {
-		at := strings.Index(word, wanted)
-		if at < 0 || !unicode.IsMark(firstRune(word[at+len(wanted):])) {
+	return strings.ReplaceAll(folded, "ς", "σ")
+}
+
+// finalSigma gives a word its usual spelling.
+func finalSigma(folded string) string {
+	folded = oneSigma(folded)
+	if stem, ok := strings.CutSuffix(folded, "σ"); ok {
+		return stem + "ς"
+	}
+	return folded
+}
+
+// spacedWords is a text's words, with a space before and after each.
+type spacedWords string
+
+func inWords(text string) spacedWords {
+	var all strings.Builder
+	all.Grow(len(text) + 2)
+	for word := range words(text) {
+		all.WriteByte(' ')
+		all.WriteString(word)
+	}
+	all.WriteByte(' ')
+	return spacedWords(oneSigma(all.String()))
+}
+
+// has reports whether some words stand side by side. An unspaced one at either end may be any part that cuts no letter from its marks.
+func (text spacedWords) has(phrase []string) bool {
+	wanted := oneSigma(strings.Join(phrase, " "))
+	if !isUnspaced(firstRune(phrase[0])) {
+		wanted = " " + wanted
+	}
+	if !isUnspaced(firstRune(phrase[len(phrase)-1])) {
+		wanted += " "
+	}
+	for rest := string(text); ; {
+		at := strings.Index(rest, wanted)
+		if at < 0 || !unicode.IsMark(firstRune(rest[at+len(wanted):])) {
 			return at >= 0
 		}
-		word = word[at+1:]
+		rest = rest[at+1:]
 	}
 }
 
@@ -154,6 +230,9 @@ func isGap(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Z, r) 
 // eachHashtag yields text's hashtags, folded and without the sign.
 func eachHashtag(text string) iter.Seq[string] {
 	return func(yield func(string) bool) {
+		if !strings.Contains(text, "#") {
+			return
+		}
 		for field := range strings.FieldsFuncSeq(text, isGap) {
 			if field[0] != '#' {
 				continue
@@ -163,6 +242,15 @@ func eachHashtag(text string) iter.Seq[string] {
 			}
 		}
 	}
+}
+
+func hasHashtag(text, wanted string) bool {
+	for tag := range eachHashtag(text) {
+		if tag == wanted {
+			return true
+		}
+	}
+	return false
 }
 
 // hashtags returns the distinct ones. Its caller bounds the text.

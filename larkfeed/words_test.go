@@ -29,3 +29,12 @@ func TestSearchTellsWordsApartByTheirMarks(t *testing.T) {
 		require.Equal(t, want, got, q)
 	}
 }
+
+func FuzzThePathForASCIIFindsTheSameWords(f *testing.F) {
+	for _, text := range []string{"", "Don't @[`{ AZaz09/:", "e\u0301=\u0338x <\u0338\u0301y", "İ K 東京Tokyo🎉a\xffb"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		require.Equal(t, slices.Collect(unicodeWords(text)), slices.Collect(words(text)))
+	})
+}

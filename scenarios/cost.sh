@@ -2,17 +2,18 @@
 # Gives the CPU time of all nodes for one live commit, or for loading one small repo, with no consumer. Needs Linux, curl, jq and taskset.
 #   go build -o bin/ ./cmd/atsim ./cmd/larkfeed && scenarios/cost.sh commit bin/atsim bin/larkfeed   # or: repo
 # Each node gets CORES cores of its own, from FIRST on, and the simulator the next as many. CORES=0 pins nothing.
+# DEPTH multiplies the sizes of the repos that commit. The bytes are all that the disk gets, so it must be quiet.
 # On a small machine, lower RATE and SHARDS together. DURING is a command, such as a profiler, to run meanwhile with the nodes in $PIDS.
 set -euo pipefail
 kind=$1 atsim=$2 larkfeed=$3
-: "${NODES:=3}" "${CORES:=8}" "${FIRST:=0}" "${SHARDS:=64}" "${REPOS:=100000}" "${RATE:=15000}"
+: "${NODES:=3}" "${CORES:=8}" "${FIRST:=0}" "${SHARDS:=64}" "${REPOS:=100000}" "${RATE:=15000}" "${DEPTH:=1}"
 : "${WARM:=10}" "${FOR:=30}" "${SEED:=$RANDOM}" "${PORT:=23000}" "${DURING:=}"
 dir=$(mktemp -d) pids=()
 trap 'kill -9 "${pids[@]}" 2>/dev/null; wait 2>/dev/null; rm -rf "$dir"' EXIT
 
 case $kind in
 # A host that lists no inactive account is doubted, and asked about each repo.
-commit) repos="count = $((REPOS + 1500)), median_records = 2, max_records = 20, inactive = 0.6, active = $REPOS, active_records = 20000, active_large = $((1 + (REPOS - 1) / 2500))" ;;
+commit) repos="count = $((REPOS + 1500)), median_records = 2, max_records = 20, inactive = 0.6, active = $REPOS, active_records = 20000, active_large = $((DEPTH * (1 + (REPOS - 1) / 2500)))" ;;
 repo) repos="count = $REPOS, median_records = 2, max_records = 20, active = 100, active_records = 10" ;;
 *) echo "usage: $0 commit|repo ATSIM PROGRAM" >&2 && exit 2 ;;
 esac
@@ -40,16 +41,21 @@ await() { # command...
 sum() { # awk program, file under /proc/PID
 	for pid in "${pids[@]:1}"; do cat "/proc/$pid/$2"; done | awk "$1"' END { printf "%.0f", n }'
 }
+written() { # A process is charged a whole folio of the page cache, up to megabytes, for each synced append.
+	local counts
+	counts=/sys/dev/block/$(stat -c %Hd:%Ld "$dir")/stat
+	if [[ -r $counts ]]; then awk '{ printf "%.0f", $7 * 512 }' "$counts"; else sum '/^write_bytes/ { n += $2 }' io; fi
+}
 sample() { # counter
 	echo "$(status "[([.nodes[].$1] | add), ([.nodes[].lag_sum_s] | add)] | @tsv")" "$(date +%s.%N)" \
-		"$(sum '{ n += $14 + $15 }' stat)" "$(sum '{ n += $15 }' stat)" "$(sum '/^write_bytes/ { n += $2 }' io)"
+		"$(sum '{ n += $14 + $15 }' stat)" "$(sum '{ n += $15 }' stat)" "$(written)"
 }
 during() { PIDS=$(IFS=, && echo "${pids[*]:1}") bash -c "$DURING" & }
 
 start "$NODES" "$atsim" serve "$dir/network.toml" --seed "$SEED" --await-file "$dir/loaded" --base-port "$PORT"
 await curl -s "http://127.0.0.1:$PORT/"
 peers=$(seq -s, -f '127.0.0.1:%.0f' $((PORT + 600)) $((PORT + 599 + NODES)))
-before="0 0 $(date +%s.%N) 0 0 0"
+before="0 0 $(date +%s.%N) 0 0 $(written)"
 for ((i = 0; i < NODES; i++)); do
 	ATMIRROR_SECRET=only-for-this-one-run start $i "$larkfeed" run --data "$dir/node$i" --listen "127.0.0.1:$((PORT + 500 + i))" \
 		--peer-listen "127.0.0.1:$((PORT + 600 + i))" --join "$peers" --shards "$SHARDS" --allow-net 127.0.0.0/8 \

@@ -67,6 +67,9 @@ func (r Repo) DID() string {
 	return r.net.plcDID(r.Index)
 }
 
+// Handle returns the one that the account claims now, if the network has handles.
+func (r Repo) Handle() string { return r.net.handle(r.Index, r.net.standing(r.Index).identity) }
+
 // State returns where the account stands now.
 func (r Repo) State() State {
 	s := r.net.standing(r.Index)

@@ -32,7 +32,7 @@ func (l badLink) loses(bytes int) bool { return bytes > l.largest || rand.Float6
 
 // spoilLinks takes the node's traffic with its peers through the drill. Unless both ends are told the link's largest packet, they send larger ones.
 func (n *node) spoilLinks(link badLink, told bool) (err error) {
-	for other := range nodeCount {
+	for other := range n.nodes {
 		for _, way := range [][2]int{{n.index, other}, {other, n.index}} {
 			if other == n.index {
 				continue

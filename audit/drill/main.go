@@ -1,6 +1,6 @@
 //go:build linux
 
-// Command drill plays a timeline of faults against five Larkfeed nodes on one Linux machine, while audit records
+// Command drill plays a timeline of faults against Larkfeed nodes on one Linux machine, while audit records
 // and then judges what their clients see. It needs root. It works inside process, mount and network namespaces of its
 // own, so the nodes can reach nothing else, and no process, disk or link outlives it.
 package main
@@ -28,8 +28,11 @@ const cgroupVariable = "DRILL_CGROUP"
 
 type options struct {
 	Out       string        `arg:"" type:"path" help:"A new folder for the record, the logs and the verdict."`
-	Seed      uint64        `required:"" help:"Decides the repos and the traffic."`
-	Timeline  string        `default:"faults" help:"faults, gray, procedures, gap, chain, or a file like those in audit/drill/timelines."`
+	Seed      uint64        `required:"" help:"Decides the repos, the traffic and a random timeline."`
+	Timeline  string        `default:"faults" help:"faults, gray, procedures, gap, chain, forget, random, or a file like those in audit/drill/timelines."`
+	Nodes     int           `help:"Nodes of a random timeline. Default: 3 to 6, by the seed."`
+	For       time.Duration `default:"90s" help:"Length of a random timeline's faults."`
+	Small     bool          `help:"Use a load that fits two cores, as random and forget always do."`
 	Steps     []string      `help:"Play only these, and the steps that they need."`
 	Larkfeed  string        `type:"existingfile" default:"${bin}/larkfeed" help:"The program under test."`
 	Audit     string        `type:"existingfile" default:"${bin}/audit" help:"The recorder and judge."`
@@ -42,8 +45,20 @@ type options struct {
 	NoJudge   bool          `help:"Stop once the record is written."`
 }
 
+func (o *options) timeline() (*timeline, error) {
+	switch {
+	case o.Timeline != "random" && o.Nodes != 0:
+		return nil, errors.New("--nodes needs --timeline random")
+	case o.Timeline != "random":
+		return loadTimeline(o.Timeline)
+	case o.Nodes != 0 && (o.Nodes < 3 || o.Nodes > 9):
+		return nil, errors.New("--nodes must be from 3 to 9")
+	}
+	return randomTimeline(o.Seed, o.Nodes, o.For), nil
+}
+
 func (o *options) Run() error {
-	tl, err := loadTimeline(o.Timeline)
+	tl, err := o.timeline()
 	if err != nil {
 		return err
 	}
@@ -54,10 +69,11 @@ func (o *options) Run() error {
 	if o.Far == "none" {
 		tl.Far = nil
 	} else if o.Far != "" {
-		if tl.Far, err = parseNodes(o.Far); err != nil {
+		if tl.Far, err = p.parseNodes(o.Far); err != nil {
 			return fmt.Errorf("--far: %w", err)
 		}
 	}
+	tl.Small = tl.Small || o.Small
 	if o.FarRate <= 0 {
 		return errors.New("--far-rate must be above 0")
 	}
@@ -86,7 +102,7 @@ func (o *options) Run() error {
 // isolate runs this program again in new namespaces.
 func isolate(ctx context.Context, p *plan) error {
 	var cgroup string
-	if uses(slices.Concat(p.actions[:]...), "slow-disk") {
+	if uses(slices.Concat(p.actions...), "slow-disk") {
 		cgroup = "/sys/fs/cgroup/blkio/drill-" + strconv.Itoa(os.Getpid())
 		if err := os.Mkdir(cgroup, 0o755); err != nil {
 			return fmt.Errorf("a slow disk needs the blkio controller of cgroup v1: %w", err)

@@ -26,7 +26,7 @@ func address(node int) string     { return fmt.Sprintf("10.42.0.%d", 10+node) }
 func httpAddress(node int) string { return address(node) + ":2480" }
 func peerAddress(node int) string { return address(node) + ":2481" }
 
-func buildNetwork() error {
+func buildNetwork(nodes int) error {
 	if err := errors.Join(os.MkdirAll("/run/netns", 0o755), unix.Mount("tmpfs", "/run/netns", "tmpfs", 0, "")); err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func buildNetwork() error {
 		"ip link set lo up", "ip address add " + hubAddress + " dev lo",
 		"ip rule add priority 40 lookup local", "ip rule del priority 0", // so that the other rules also apply to the recorder
 	}
-	for n := range nodeCount {
+	for n := range nodes {
 		fill := strings.NewReplacer("NODE", fmt.Sprint("node", n), "MTU", fmt.Sprint(mtu), "IP", address(n), "HUB", hubAddress,
 			"MAC", "02:00:00:00:00:01", "THEIRS", "02:00:00:00:00:02") // fixed, as the rules would upset ARP
 		lines = append(lines, strings.Split(fill.Replace(`ip netns add NODE
@@ -75,7 +75,7 @@ func (n *node) untilHealed(table, entry string) error {
 
 // cut loses what the node sends to the peers outside its group, or what they send to it.
 func (n *node) cut(group []int, sends bool) error {
-	for other := range nodeCount {
+	for other := range n.nodes {
 		if slices.Contains(group, other) {
 			continue
 		}
@@ -87,10 +87,14 @@ func (n *node) cut(group []int, sends bool) error {
 			return err
 		}
 	}
+	if len(group) == 1 {
+		n.markAway()
+	}
 	return nil
 }
 
 func (n *node) heal() (err error) {
+	n.markBack()
 	for _, cure := range slices.Backward(n.cures) {
 		err = errors.Join(err, cure())
 	}

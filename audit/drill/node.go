@@ -8,16 +8,16 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/larkfeed/atmirror/audit/judge"
 )
 
-const (
-	nodeCount = 5
-	exitLimit = 20 * time.Second // well over the 8 s that handing over the leads may take
-)
+const exitLimit = 20 * time.Second // well over the 8 s that handing over the leads may take
 
 // A node is one machine. Only the goroutine that plays its actions changes it.
 type node struct {
@@ -26,6 +26,7 @@ type node struct {
 	disk, copy disk
 	cures      []func() error // of the faults that heal ends
 	backups    int
+	away       bool // by its last mark
 
 	process, clone atomic.Pointer[process]
 }
@@ -33,21 +34,22 @@ type node struct {
 // verbs are what a timeline can do to a node. They are given the nodes that were named with it.
 var verbs = map[string]func(n *node, group []int) error{
 	"start": func(n *node, _ []int) error {
-		return n.start(&n.process, n.disk, 2480, peerFlags(peerAddress(n.index)))
+		return n.start(&n.process, n.disk, 2480, n.peerFlags(peerAddress(n.index)))
 	},
 	"start-listening": func(n *node, _ []int) error {
 		return n.start(&n.process, n.disk, 2480, []string{"--peer-listen", peerAddress(n.index), "--join", peerAddress(n.index)})
 	},
 	"start-alone": func(n *node, _ []int) error { return n.start(&n.process, n.disk, 2480, nil) },
-	"stop":        func(n *node, _ []int) error { return n.process.Load().end(syscall.SIGTERM) },
-	"kill":        func(n *node, _ []int) error { return n.process.Load().end(syscall.SIGKILL) },
-	"pause":       func(n *node, _ []int) error { return n.process.Load().signal(syscall.SIGSTOP) },
-	"resume":      func(n *node, _ []int) error { return n.process.Load().signal(syscall.SIGCONT) },
+	"stop":        func(n *node, _ []int) error { return n.takeAway((*process).end, syscall.SIGTERM) },
+	"kill":        func(n *node, _ []int) error { return n.takeAway((*process).end, syscall.SIGKILL) },
+	"pause":       func(n *node, _ []int) error { return n.takeAway((*process).signal, syscall.SIGSTOP) },
+	"resume":      func(n *node, _ []int) error { n.markBack(); return n.process.Load().signal(syscall.SIGCONT) },
 	"expect-exit": func(n *node, _ []int) error { return n.process.Load().expectExit() },
 	"await-exit":  func(n *node, _ []int) error { return n.process.Load().awaitExit() },
 	"await-ready": func(n *node, _ []int) error { return n.awaitReady() },
 	"await-stops": func(n *node, _ []int) error { n.awaitStops(); return nil },
 
+	"lose-seal": func(n *node, _ []int) error { return os.RemoveAll(seals(n.name())) },
 	"power-off": func(n *node, _ []int) error { return n.powerOff() },
 	"power-on":  func(n *node, _ []int) error { return errors.Join(n.disk.unmount(), n.disk.mount(), n.heal()) },
 
@@ -74,24 +76,25 @@ var verbs = map[string]func(n *node, group []int) error{
 	"copy":     func(n *node, _ []int) error { return n.takeCopy() },
 	"use-copy": func(n *node, _ []int) error { return n.useCopy() },
 	"start-clone": func(n *node, _ []int) error {
-		return n.start(&n.clone, n.copy, 2490, peerFlags(address(n.index)+":2491"))
+		return n.start(&n.clone, n.copy, 2490, n.peerFlags(address(n.index)+":2491"))
 	},
 	"stop-clone": func(n *node, _ []int) error { return n.clone.Load().end(syscall.SIGTERM) },
 
 	"drain":             func(n *node, _ []int) error { return n.administer("drain") },
 	"remove":            func(n *node, _ []int) error { return n.administer("remove") },
 	"readmit":           func(n *node, _ []int) error { return n.administer("resume") },
+	"trust-disk":        func(n *node, _ []int) error { return n.run("cluster", "trust-disk", "--node", httpAddress(n.index)) },
 	"backup":            func(n *node, _ []int) error { return n.takeBackup(n.index) },
-	"backup-changes":    func(n *node, _ []int) error { return n.takeBackup((n.index+1)%nodeCount, "--base", n.backup()) },
+	"backup-changes":    func(n *node, _ []int) error { return n.takeBackup((n.index+1)%len(n.nodes), "--base", n.backup()) },
 	"export-exclusions": func(n *node, _ []int) error { return n.exportExclusions() },
 	"restore": func(n *node, _ []int) error {
-		return n.run(append([]string{"restore", n.backup(), "--no-exclusions", "--data", n.disk.data()}, peerFlags(peerAddress(n.index))...)...)
+		return n.run(append([]string{"restore", n.backup(), "--no-exclusions", "--data", n.disk.data()}, n.peerFlags(peerAddress(n.index))...)...)
 	},
 }
 
-func peerFlags(listen string) []string {
+func (d *drill) peerFlags(listen string) []string {
 	var all []string
-	for n := range nodeCount {
+	for n := range d.nodes {
 		all = append(all, peerAddress(n))
 	}
 	return []string{"--peer-listen", listen, "--join", strings.Join(all, ",")}
@@ -109,12 +112,31 @@ func (n *node) takeBackup(from int, flags ...string) error {
 	if err := n.run(append([]string{"backup", n.backup(), "--node", httpAddress(from)}, flags...)...); err != nil {
 		return err
 	}
-	marks, err := os.OpenFile(filepath.Join(n.Out, "marks"), os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
+	n.mark(time.Now(), "saved", "backup")
+	return nil
+}
+
+// seals names the memory of the machine that runs a node or a clone, which a reboot empties. It is in the drill's own tmpfs.
+func seals(name string) string { return "/run/netns/seals/" + name }
+
+func (n *node) takeAway(send func(*process, syscall.Signal) error, s syscall.Signal) error {
+	defer n.markAway()
+	return send(n.process.Load(), s)
+}
+
+// markAway tells the judge that the node can no longer take part. It follows the fault, as markBack precedes the cure.
+func (n *node) markAway() {
+	if !n.away {
+		n.away = true
+		n.mark(time.Now(), judge.Away, httpAddress(n.index))
 	}
-	_, err = marks.Write(appendMark(nil, time.Now(), "saved", "backup"))
-	return errors.Join(err, marks.Close())
+}
+
+func (n *node) markBack() {
+	if n.away {
+		n.away = false
+		n.mark(time.Now(), judge.Back, httpAddress(n.index))
+	}
 }
 
 // exportExclusions saves the list with which every node is started from then on.
@@ -129,7 +151,7 @@ func (n *node) exportExclusions() error {
 // launch starts Larkfeed on the node, with its output in the log of that name. `ip netns exec` would keep every disk mounted.
 func (n *node) launch(name string, args ...string) (*process, error) {
 	cmd := exec.Command("nsenter", append([]string{"--net=/run/netns/" + n.name(), n.Larkfeed}, args...)...)
-	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", n.Cores), "ATMIRROR_SECRET="+secret)
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", n.Cores), "ATMIRROR_SECRET="+secret, "ATMIRROR_SEAL_DIR="+seals(name))
 	return n.spawn(name, cmd)
 }
 
@@ -147,10 +169,14 @@ func (n *node) start(slot *atomic.Pointer[process], d disk, port int, flags []st
 	if slot == &n.clone {
 		name += "-clone"
 	}
+	if err := os.MkdirAll(seals(name), 0o700); err != nil {
+		return err
+	}
+	n.markBack()
 	p, err := n.launch(name, append([]string{
 		"run", "--data", d.data(), "--listen", fmt.Sprint("0.0.0.0:", port), "--relay", n.relays, "--plc", "http://" + hubAddress + ":3002",
 		"--allow-net", hubAddress + "/32", "--tap-collections", "app.bsky.actor.profile,app.bsky.graph.*",
-	}, flags...)...)
+	}, slices.Concat(n.nodeFlags, flags)...)...)
 	if err != nil {
 		return err
 	}
@@ -174,14 +200,15 @@ func (n *node) run(args ...string) error {
 }
 
 func (n *node) administer(verb string) error {
-	return n.run("cluster", verb, peerAddress(n.index), "--node", httpAddress((n.index+2)%nodeCount))
+	return n.run("cluster", verb, peerAddress(n.index), "--node", httpAddress((n.index+2)%len(n.nodes)))
 }
 
 // powerOff silences the node first, so that no connection is closed.
 func (n *node) powerOff() error {
+	defer n.markAway()
 	p := n.process.Load()
 	return errors.Join(p.signal(syscall.SIGSTOP), n.drop(address(n.index), "all"), n.drop("all", address(n.index)),
-		n.disk.cutPower(), p.end(syscall.SIGKILL))
+		n.disk.cutPower(), p.end(syscall.SIGKILL), os.RemoveAll(seals(n.name())))
 }
 
 var errNoCopy = errors.New("no copy of its disk has been taken")
@@ -206,7 +233,7 @@ func (n *node) useCopy() error {
 // awaitReady waits for all nodes, as a rolling restart must.
 func (n *node) awaitReady() error {
 	deadline := time.Now().Add(time.Minute)
-	for other := range nodeCount {
+	for other := range n.nodes {
 		for {
 			_, err := get(httpAddress(other), "/restartz")
 			if err == nil {

@@ -13,22 +13,29 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sys/unix"
 )
 
 // Nothing outside the drill's namespace can reach the nodes, so these protect nothing.
 const password, secret = "drill", "the-secret-of-a-drill"
 
+// The flags of a small run. The operator's limit on the first of the small hosts is below that host's own.
+var (
+	smallLoad  = []string{"--rate=30", "--repos=1500", "--spare-requests=100", "--records=30", "--order-pause=1s", "--read-slower=10", "--host-limit=15"}
+	smallNodes = []string{"--shards=8", "--cache=64MiB", "--host-limit=" + hubAddress + ":3004=15/5s"}
+)
+
 type drill struct {
 	*options
 	cgroup, scratch, relays string
-	nodes                   [nodeCount]*node
-	log                     io.Writer
+	nodes                   []*node
+	nodeFlags               []string
+	log, marks              io.Writer
 
 	began  atomic.Pointer[time.Time] // the traffic; nil until then
 	failed atomic.Bool
@@ -36,13 +43,17 @@ type drill struct {
 
 // play is the whole run, as process 1 of its namespaces. When it returns, the kernel ends all that it started.
 func play(ctx context.Context, o *options, tl *timeline, p *plan, cgroup string) error {
-	d := &drill{options: o, cgroup: cgroup}
+	d := &drill{options: o, cgroup: cgroup, nodes: make([]*node, len(p.actions))}
+	var load []string
+	if tl.Small {
+		load, d.nodeFlags = smallLoad, smallNodes
+	}
 	if err := d.build(tl); err != nil {
 		return fmt.Errorf("setting up: %w", err)
 	}
 	defer d.thawDisks()
 	var addresses []string
-	for n := range nodeCount {
+	for n := range d.nodes {
 		addresses = append(addresses, httpAddress(n))
 	}
 	for n, actions := range p.actions {
@@ -52,9 +63,9 @@ func play(ctx context.Context, o *options, tl *timeline, p *plan, cgroup string)
 	}
 	recorder, err := d.spawn("recorder", exec.Command(o.Audit, append([]string{
 		"record", filepath.Join(o.Out, "record"), "--seed", fmt.Sprint(o.Seed), "--address", hubAddress, "--nodes", strings.Join(addresses, ","),
-		"--for", p.full.String(), "--late", p.late().String(), "--relays", fmt.Sprint(tl.Relays),
+		"--for", p.longest().String(), "--late", p.late().String(), "--relays", fmt.Sprint(tl.Relays),
 		"--orders-for", p.ordersFor().String(), "--gap", tl.Gap.D().String(),
-	}, o.Record...)...))
+	}, slices.Concat(load, o.Record)...)...))
 	if err != nil {
 		return err
 	}
@@ -64,36 +75,27 @@ func play(ctx context.Context, o *options, tl *timeline, p *plan, cgroup string)
 
 	// The traffic waits for a ready node, so the actions at time 0 come before it.
 	traffic := make(chan struct{})
-	var playing sync.WaitGroup
-	for i, n := range d.nodes {
-		playing.Go(func() { n.act(p.actions[i], traffic) })
-	}
+	var played atomic.Bool
+	go func() {
+		d.fail(d.perform(p, traffic))
+		played.Store(true)
+		if len(p.waits) > 0 {
+			d.fail(recorder.signal(syscall.SIGINT))
+		}
+	}()
 	if err := d.awaitLine(ctx, recorder, "traffic begins"); err != nil {
 		return err
 	}
 	began := time.Now()
 	d.began.Store(&began)
 	close(traffic)
-	var marks []byte
-	for _, m := range slices.Concat(p.marks, p.backups()) {
-		marks = appendMark(marks, began.Add(m.at), m.lag, m.name)
-		time.AfterFunc(m.at, func() { d.note("== %s", m.name) })
-	}
-	if err := os.WriteFile(filepath.Join(o.Out, "marks"), marks, 0o644); err != nil {
-		return err
-	}
-	if p.length < p.full {
+	if len(p.waits) == 0 && p.length < p.full {
 		time.AfterFunc(p.length, func() { d.fail(recorder.signal(syscall.SIGINT)) })
 	}
 	go func() { d.fail(d.sampleCPU(recorder)) }()
 	for _, n := range d.nodes {
 		go func() { d.fail(n.sampleStatus()) }()
 	}
-	var played atomic.Bool
-	go func() {
-		playing.Wait()
-		played.Store(true)
-	}()
 
 	select {
 	case <-ctx.Done():
@@ -118,11 +120,19 @@ func (d *drill) build(tl *timeline) error {
 	}
 	d.log = io.MultiWriter(log, os.Stdout)
 	d.note("%s", strings.Join(os.Args[1:], " "))
+	if d.marks, err = d.open("marks"); err != nil {
+		return err
+	}
+	text, err := toml.Marshal(tl)
+	if err != nil {
+		return err
+	}
 	d.relays = "http://" + hubAddress + ":3000"
 	for i := 1; i < tl.Relays; i++ {
 		d.relays += fmt.Sprintf(",http://%s:%d", hubAddress, 3022+i)
 	}
-	err = errors.Join(unix.Mount("proc", "/proc", "proc", 0, ""), os.Setenv("ATMIRROR_PASSWORD", password), buildNetwork())
+	err = errors.Join(os.WriteFile(filepath.Join(d.Out, "timeline.toml"), text, 0o644), os.Setenv("ATMIRROR_PASSWORD", password),
+		unix.Mount("proc", "/proc", "proc", 0, ""), buildNetwork(len(d.nodes)))
 	if err == nil {
 		err = buildFarLink(tl.Far, d.FarRate*1e6, d.RoundTrip/2)
 	}
@@ -167,23 +177,6 @@ func (d *drill) awaitLine(ctx context.Context, recorder *process, text string) e
 	return fmt.Errorf("the recorder never said %q: see the logs in %s", text, d.Out)
 }
 
-func (n *node) act(actions []action, traffic <-chan struct{}) {
-	var start time.Time
-	for _, a := range actions {
-		if a.at > 0 {
-			<-traffic
-			time.Sleep(max(a.at-n.elapsed(), time.Until(start.Add(a.gap))))
-		}
-		n.note("%s %s", n.name(), a.verb)
-		start = time.Now()
-		if err := verbs[a.verb](n, a.group); err != nil {
-			n.fail(fmt.Errorf("%s %s: %w", n.name(), a.verb, err))
-		} else if took := time.Since(start); took > time.Second {
-			n.note("%s %s took %.1f s", n.name(), a.verb, took.Seconds())
-		}
-	}
-}
-
 func (d *drill) elapsed() time.Duration {
 	if began := d.began.Load(); began != nil {
 		return time.Since(*began)
@@ -207,6 +200,8 @@ func (d *drill) open(name string) (*os.File, error) {
 	return os.OpenFile(filepath.Join(d.Out, name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 }
 
-func appendMark(marks []byte, at time.Time, lag, name string) []byte {
-	return fmt.Appendf(marks, "%.3f %s %s\n", float64(at.UnixMilli())/1000, lag, name)
+// mark adds a line for the judge.
+func (d *drill) mark(at time.Time, kind, name string) {
+	_, err := fmt.Fprintf(d.marks, "%.3f %s %s\n", float64(at.UnixMilli())/1000, kind, name)
+	d.fail(err)
 }

@@ -24,8 +24,10 @@ import (
 var builtIn embed.FS
 
 type timeline struct {
+	Nodes  int // five, if left out
 	Far    []int
 	Relays int
+	Small  bool         // the load fits two cores
 	Gap    sim.Duration // when the relay loses events and its window, if ever
 	Steps  []step       `toml:"step"`
 }
@@ -36,6 +38,7 @@ type step struct {
 	For             sim.Duration
 	Always          bool
 	Needs           string // an earlier step
+	Waits           bool   // it begins only once all earlier actions have ended, and the cluster has recovered
 	// Such as "9s 2,4 kill start": how far into the step, to which nodes, and the verbs in order.
 	// "+9s" counts from the line before, and from when its last verb really began.
 	Do []string
@@ -57,7 +60,8 @@ type mark struct {
 // A plan is the chosen steps of a timeline, laid end to end.
 type plan struct {
 	marks   []mark
-	actions [nodeCount][]action
+	actions [][]action      // by node
+	waits   []time.Duration // when the plan's clock stops until the cluster has recovered
 	length  time.Duration
 	full    time.Duration // the length with every step, which sets the backfill's pace
 }
@@ -82,7 +86,7 @@ func (tl *timeline) plan(names []string) (*plan, error) {
 	for _, name := range names {
 		wanted[name] = true
 	}
-	var p plan
+	p := plan{actions: make([][]action, cmp.Or(tl.Nodes, 5))}
 	var chosen []step
 	for _, s := range slices.Backward(tl.Steps) {
 		p.full += time.Duration(s.For)
@@ -116,6 +120,9 @@ func (p *plan) add(s step) error {
 		return fmt.Errorf("its lag and mark: %w", err)
 	}
 	p.marks = append(p.marks, mark{p.length, s.Lag, s.Mark})
+	if s.Waits && p.length > 0 {
+		p.waits = append(p.waits, p.length)
+	}
 	var last time.Duration
 	for _, line := range s.Do {
 		fields := strings.Fields(line)
@@ -131,7 +138,7 @@ func (p *plan) add(s step) error {
 			gap, after = after, last+after
 		}
 		last = after
-		group, err := parseNodes(fields[1])
+		group, err := p.parseNodes(fields[1])
 		if err != nil {
 			return err
 		}
@@ -149,17 +156,20 @@ func (p *plan) add(s step) error {
 	return nil
 }
 
-func parseNodes(list string) ([]int, error) {
+func (p *plan) parseNodes(list string) ([]int, error) {
 	var nodes []int
 	for field := range strings.SplitSeq(list, ",") {
 		n, err := strconv.Atoi(field)
-		if err != nil || n < 0 || n >= nodeCount {
-			return nil, fmt.Errorf("%q is not a node from 0 to %d", field, nodeCount-1)
+		if err != nil || n < 0 || n >= len(p.actions) {
+			return nil, fmt.Errorf("%q is not a node from 0 to %d", field, len(p.actions)-1)
 		}
 		nodes = append(nodes, n)
 	}
 	return nodes, nil
 }
+
+// longest returns how long the traffic may have to last.
+func (p *plan) longest() time.Duration { return p.full + time.Duration(len(p.waits))*recoveryLimit }
 
 func uses(actions []action, verb string) bool {
 	return slices.ContainsFunc(actions, func(a action) bool { return a.verb == verb })
@@ -168,7 +178,7 @@ func uses(actions []action, verb string) bool {
 // late returns when the last consumer joins. That is before any backup, so that the backup has it.
 func (p *plan) late() time.Duration {
 	late := time.Minute
-	for _, a := range slices.Concat(p.actions[:]...) {
+	for _, a := range slices.Concat(p.actions...) {
 		if a.verb == "backup" {
 			late = min(late, a.at*2/3)
 		}
@@ -178,7 +188,7 @@ func (p *plan) late() time.Duration {
 
 // ordersFor returns when the operator must stop erasing and hiding, so that an exported list lacks nothing. Zero is never.
 func (p *plan) ordersFor() time.Duration {
-	for _, a := range slices.Concat(p.actions[:]...) {
+	for _, a := range slices.Concat(p.actions...) {
 		if a.verb == "export-exclusions" {
 			return max(a.at-10*time.Second, time.Second)
 		}
@@ -188,7 +198,7 @@ func (p *plan) ordersFor() time.Duration {
 
 // backups returns a mark for each backup, which begins no earlier than its time.
 func (p *plan) backups() (marks []mark) {
-	for _, a := range slices.Concat(p.actions[:]...) {
+	for _, a := range slices.Concat(p.actions...) {
 		if a.verb == "backup" || a.verb == "backup-changes" {
 			marks = append(marks, mark{a.at, "backup", a.verb})
 		}

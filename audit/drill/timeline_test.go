@@ -24,6 +24,7 @@ func TestTimelinesKeepTheirSpacing(t *testing.T) {
 		"procedures": {0, 23, 93, 113, 158, 228, 268, 283, 323, 335, 458, 480},
 		"gap":        {0, 59, 180, 240},
 		"chain":      {0, 178, 190, 313, 330},
+		"forget":     {0, 10, 35, 40, 50},
 	} {
 		p := planOf(t, name)
 		var got []int

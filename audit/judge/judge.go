@@ -33,6 +33,10 @@ const (
 	FeedLate     Rule = "P4 a consumer that is far behind the first client"
 	StillHidden  Rule = "P4 an account that is shown again later than its window allows"
 	Unready      Rule = "P5 a running node that is not ready in the end"
+	Stuck        Rule = "P5 a node that does not serve, though all are up"
+	FalseReady   Rule = "a node that is ready while it is cut off"
+	FalseSpare   Rule = "a cluster that can spare a node while one is away"
+	FalseLive    Rule = "a mirror that calls itself live and is not"
 	WentBack     Rule = "P5 an answer older than one already seen"
 	OverLimit    Rule = "P6 more requests than a server allows"
 	WrongStatus  Rule = "an account that is wrongly hidden or shown"
@@ -88,7 +92,7 @@ func (e *epoch) floor(repo int32, t record.Time) int {
 func Judge(rec *record.Record, marks []Mark) *Report {
 	j := &judge{rec: rec, Report: Report{Violations: map[Rule]*Violation{}, Checked: map[string]int{}}}
 	backups := slices.DeleteFunc(slices.Clone(marks), func(m Mark) bool { return !m.Backup })
-	j.openWindows(slices.DeleteFunc(slices.Clone(marks), Mark.ofBackup))
+	j.openWindows(slices.DeleteFunc(slices.Clone(marks), Mark.opensNoWindow))
 	epochs := []*epoch{{to: never}}
 	var saved record.Time
 	for _, mark := range marks {
@@ -108,6 +112,7 @@ func Judge(rec *record.Record, marks []Mark) *Report {
 		j.checkShowing(e)
 		j.checkCounts(e)
 		j.checkRefetches(e)
+		j.checkLive(e)
 	}
 	for i := range rec.Feeds {
 		j.checkFeed(&rec.Feeds[i], epochs)
@@ -115,11 +120,15 @@ func Judge(rec *record.Record, marks []Mark) *Report {
 	}
 	j.checkLag(epochs)
 	j.checkOrders()
+	j.checkLists(epochs[0])
+	j.checkProbes(marks)
+	j.checkRecovery(marks)
 	j.checkChannel()
 	j.checkRestarts(epochs)
 	j.timePurges()
 	j.checkIdentities()
 	j.checkLimits()
+	j.checkOperatorLimits()
 	j.checkEnd()
 	j.checkFailures()
 	j.checkCoverage()
@@ -192,7 +201,8 @@ func (j *judge) checkFailures() {
 func (j *judge) checkCoverage() {
 	for _, what := range []string{"getRepoStatus", "getLatestCommit", "getRecord", "getRepo", "listRepos", "listRecords", "search", "count reads",
 		"reads of hidden accounts", "reads of excluded accounts", "accounts shown again", "filtered changes", "channel events", "identities",
-		"final counts", "feed changes", "feed connections", "timed commits", "requests to servers"} {
+		"final counts", "feed changes", "feed connections", "timed commits", "requests to servers",
+		"lists of accounts", "probes that passed"} {
 		if j.Checked[what] == 0 {
 			j.violate(Vacuous, j.rec.Quiet, "no %s", what)
 		}

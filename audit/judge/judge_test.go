@@ -109,6 +109,8 @@ func full() *record.Record {
 	r.Reads = append(r.Reads, record.Read{Call: call(14.2), Kind: record.LatestCommit, Repo: 3, Hidden: "takendown"})
 	r.Channel = []record.Event{{ID: 1, Rev: 120, Path: 1, Digest: 100, At: at(21)}, {ID: 1, Rev: 120, Path: 1, Digest: 100, At: at(26)}}
 	r.Identities = []record.Identity{{Got: "host key", Want: "host key"}}
+	r.Lists = []record.List{{Call: call(15), Kind: record.Blocked, Repos: []int32{3}}}
+	r.Probes = []record.Probe{{Call: call(1), Claim: record.Ready}}
 	return r
 }
 
@@ -336,10 +338,11 @@ func TestARestoreMustStopEveryConsumer(t *testing.T) {
 }
 
 func TestParseMarks(t *testing.T) {
-	marks, err := ParseMarks("\n2 - all are down\r\n1.5 5s kill\n3 restore back\n")
+	marks, err := ParseMarks("\n2 - all are down\r\n1.5 5s kill\n3 restore back\n4 away a:1\n")
 	require.NoError(t, err)
 	require.Equal(t, []Mark{
 		{At: 1.5e9, Name: "kill", MaxLag: 5 * time.Second}, {At: 2e9, Name: "all are down"}, {At: 3e9, Name: "back", Restore: true},
+		{At: 4e9, Name: "a:1", Note: Away},
 	}, marks)
 	_, err = ParseMarks("1 soon kill")
 	require.ErrorContains(t, err, "line 1")

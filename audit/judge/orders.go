@@ -38,6 +38,36 @@ func (j *judge) checkOrders() {
 	}
 }
 
+// checkLists holds the lists of exclusions and the identities to the orders. An order must show from its reply until the
+// first try to undo it, and may show from its own first try until the reply to that. A restore can bring back one that was undone.
+func (j *judge) checkLists(unrestored *epoch) {
+	var ordered []int32
+	for r, repo := range j.rec.Repos {
+		if repo.Order != nil {
+			ordered = append(ordered, int32(r))
+		}
+	}
+	for _, list := range j.rec.Lists {
+		j.Checked["lists of accounts"]++
+		for _, r := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(ordered, list.Repos)))) {
+			repo := &j.rec.Repos[r]
+			var must, may bool
+			if order := repo.Order; order != nil && order.Erase == (list.Kind != record.Blocked) {
+				must = order.Given.End < list.Start && (order.Stands() || list.End < order.Undone.Start)
+				may = order.Given.Start <= list.End && (order.Stands() || list.Start <= order.Undone.End || !unrestored.holds(list.End))
+			}
+			has := slices.Contains(list.Repos, r)
+			wrong := has && !may || !has && must
+			if list.Kind == record.Identified {
+				wrong = has && must
+			}
+			if wrong {
+				j.violate(Disobeyed, list.End, "%s: %s is among the %s: %t", j.rec.Nodes[list.Node], repo.DID, list.Kind, has)
+			}
+		}
+	}
+}
+
 // missedPurge reports whether a consumer still held an account at t that had been erased over purgeTime before.
 // It is then documented to lapse.
 func (j *judge) missedPurge(held []sim.Rev, t record.Time) bool {

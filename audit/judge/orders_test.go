@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -117,4 +118,35 @@ func TestOnlyACursorThatTheBackupHasGoesOnAfterARestore(t *testing.T) {
 	require.Equal(t, []Rule{FeedEnded}, broken(r, marks...), "it had been let in")
 	feed.Conns[1].Error, feed.ByAck = "", true
 	require.Equal(t, []Rule{NotRefused}, broken(r, marks...), "it brought no cursor")
+}
+
+func TestListsFollowTheOrders(t *testing.T) {
+	// Repo 2 is erased at 15 s. Repo 3 is hidden at 14 s, and unhidden at 20 s.
+	wrong := func(seconds float64, kind string, repos ...int32) bool {
+		r := full()
+		r.Repos[2].Order = &record.Order{Erase: true, Given: call(15)}
+		r.Repos[3].Order.Undone, r.Repos[3].Hidden.To = call(20), at(20)
+		r.Lists = []record.List{{Call: call(seconds), Kind: kind, Repos: repos}}
+		return slices.Contains(broken(r), Disobeyed)
+	}
+	require.False(t, wrong(14.05, record.Blocked) || wrong(14.05, record.Blocked, 3), "the order had no reply yet")
+	require.False(t, wrong(20.05, record.Blocked) || wrong(20.05, record.Blocked, 3), "nor had its undoing")
+	require.False(t, wrong(16, record.Blocked, 3) || wrong(21, record.Blocked) || wrong(16, record.Erased, 2))
+	require.True(t, wrong(14.2, record.Blocked), "a hiding is lost")
+	require.True(t, wrong(20.2, record.Blocked, 3), "an unhiding is lost")
+	require.True(t, wrong(13, record.Blocked, 3), "before the order")
+	require.True(t, wrong(16, record.Blocked, 0, 3), "with no order")
+	require.True(t, wrong(16, record.Erased), "an erasure is lost")
+	require.True(t, wrong(16, record.Erased, 2, 3), "a hidden account is erased")
+	require.False(t, wrong(15.05, record.Identified, 2, 3) || wrong(16, record.Identified, 3))
+	require.True(t, wrong(15.2, record.Identified, 2), "an erased account's key is served")
+}
+
+func TestARestoreMayBringBackAHidingButLosesNone(t *testing.T) {
+	r, restore := restored()
+	r.Lists = []record.List{{Call: call(30), Kind: record.Blocked}}
+	require.Contains(t, broken(r, restore), Disobeyed)
+	r.Repos[3].Order.Undone, r.Repos[3].Hidden.To = call(20), at(20)
+	r.Lists[0].Repos = []int32{3}
+	require.NotContains(t, broken(r, restore), Disobeyed)
 }

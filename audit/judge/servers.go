@@ -3,6 +3,7 @@ package judge
 import (
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/larkfeed/atmirror/audit/record"
 	"github.com/larkfeed/atmirror/sim"
@@ -27,6 +28,32 @@ func (j *judge) checkLimits() {
 			}
 			if used++; server.Limit > 0 && at < j.rec.Quiet {
 				j.PeakUse = max(j.PeakUse, float64(used)/float64(server.Limit))
+			}
+		}
+	}
+}
+
+// transit is how much longer than another a request may take to reach its server.
+const transit = 250 * time.Millisecond
+
+// checkOperatorLimits holds a host that the nodes have a --host-limit for to that number, in any window. A stream does not count.
+func (j *judge) checkOperatorLimits() {
+	for _, server := range j.rec.Servers {
+		if server.OperatorLimit == 0 {
+			continue
+		}
+		var times []record.Time
+		for _, request := range server.Requests {
+			if request.Endpoint != "subscribeRepos" {
+				times = append(times, arrival(request))
+			}
+		}
+		slices.Sort(times)
+		for i := server.OperatorLimit; i < len(times); i++ {
+			j.Checked["requests under --host-limit"]++
+			if took := times[i].Sub(times[i-server.OperatorLimit]); took < record.OperatorWindow-transit {
+				j.violate(OverLimit, times[i], "%s got %d requests in %v; its --host-limit is %d in %v",
+					server.Name, server.OperatorLimit+1, took, server.OperatorLimit, record.OperatorWindow)
 			}
 		}
 	}

@@ -128,17 +128,11 @@ func (r *recorder) readIdentities(ctx context.Context) error {
 			dids, want[repo.DID()] = append(dids, repo.DID()), identity
 		}
 	}
-	body, err := json.Marshal(map[string][]string{"dids": dids})
-	if err != nil {
-		return err
-	}
 	for _, node := range r.rec.Finishers {
-		var reply struct {
-			Identities []struct{ DID, Key, Host string }
-		}
-		r.call(ctx, node, func() error { return r.sendJSON(ctx, node, http.MethodPost, "/v1/identities", body, &reply) })
+		var ids []identity
+		r.call(ctx, node, func() (err error) { ids, err = r.identities(ctx, node, dids); return err })
 		got := map[string]string{}
-		for _, id := range reply.Identities {
+		for _, id := range ids {
 			got[id.DID] = id.Host + " " + strings.TrimPrefix(id.Key, "did:key:")
 		}
 		for _, did := range dids {
@@ -147,6 +141,15 @@ func (r *recorder) readIdentities(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+type identity struct{ DID, Key, Host string }
+
+func (r *recorder) identities(ctx context.Context, node int, dids []string) ([]identity, error) {
+	body, _ := json.Marshal(map[string][]string{"dids": dids}) // strings cannot fail
+	var reply struct{ Identities []identity }
+	err := r.sendJSON(ctx, node, http.MethodPost, "/v1/identities", body, &reply)
+	return reply.Identities, err
 }
 
 // resolve returns a DID's host and key, as the directory has them.

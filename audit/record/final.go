@@ -65,7 +65,7 @@ func (r *recorder) readFinalState(ctx context.Context) {
 		}
 	}
 	keys := slices.Sorted(maps.Keys(r.rec.Totals))
-	active := r.net.Active()
+	active, began := r.net.Active(), time.Now()
 	var wg sync.WaitGroup
 	for i, node := range r.rec.Finishers {
 		wg.Go(func() { r.list(ctx, node) })
@@ -76,6 +76,9 @@ func (r *recorder) readFinalState(ctx context.Context) {
 		})
 		wg.Go(func() {
 			for n := range finalExports / 2 {
+				if r.rec.Settled == 0 && time.Since(began) > requestTimeout {
+					return // The run has failed, and each read of a stopped shard would wait that long.
+				}
 				busy := active[(n*len(r.rec.Finishers)+i)%len(active)]
 				r.read(ctx, node, Read{Kind: Export, Repo: int32(busy.Index), Final: true})
 				r.read(ctx, node, Read{Kind: Export, Repo: int32(rand.IntN(r.net.NumRepos())), Final: true})

@@ -3,8 +3,10 @@ package record
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -12,7 +14,6 @@ import (
 )
 
 const (
-	orderPause   = 5 * time.Second
 	orderTimeout = 3 * time.Second // before the next node is asked
 	unhideTurns  = 4
 )
@@ -45,7 +46,7 @@ func (r *recorder) giveOrders(ctx, traffic context.Context, heads *consumer) {
 	}
 	due := map[int]int{}
 	var restores int32
-	for turn := 0; sleep(traffic, orderPause); turn++ {
+	for turn := 0; sleep(traffic, r.cfg.OrderPause); turn++ {
 		if repo, ok := due[turn]; ok {
 			r.orders[repo].Undone, _ = r.order(ctx, "unhide", repo)
 		}
@@ -98,6 +99,68 @@ func (r *recorder) order(ctx context.Context, verb string, repo int) (call Call,
 		}
 	}
 	return call, certain
+}
+
+// readExclusions records whom a node lists as erased and as hidden.
+func (r *recorder) readExclusions(ctx context.Context, node int) {
+	var erased, blocked []int32
+	call, ok := r.call(ctx, node, func() error {
+		for cursor := ""; ; {
+			var page struct {
+				Erased, Blocked []string
+				Cursor          string
+			}
+			if err := r.sendJSON(ctx, node, http.MethodGet, "/v1/exclusions?cursor="+url.QueryEscape(cursor), nil, &page); err != nil {
+				return err
+			}
+			if err := errors.Join(r.appendRepos(&erased, page.Erased...), r.appendRepos(&blocked, page.Blocked...)); err != nil || page.Cursor == "" {
+				return err
+			}
+			cursor = page.Cursor
+		}
+	})
+	if ok {
+		r.note(func(rec *Record) {
+			rec.Lists = append(rec.Lists, List{call, Erased, erased}, List{call, Blocked, blocked})
+		})
+	}
+}
+
+// readOrderedIdentities records which of the accounts that were erased or hidden a node still has a key for.
+func (r *recorder) readOrderedIdentities(ctx context.Context, node int) {
+	var dids []string
+	r.note(func(*Record) {
+		for _, p := range r.ordered[max(len(r.ordered)-watchedAccounts, 0):] {
+			dids = append(dids, r.net.Repo(int(p.at.Repo)).DID())
+		}
+	})
+	if len(dids) == 0 {
+		return
+	}
+	var identified []int32
+	call, ok := r.call(ctx, node, func() error {
+		ids, err := r.identities(ctx, node, dids)
+		for _, id := range ids {
+			if id.Key != "" {
+				err = errors.Join(err, r.appendRepos(&identified, id.DID))
+			}
+		}
+		return err
+	})
+	if ok {
+		r.note(func(rec *Record) { rec.Lists = append(rec.Lists, List{call, Identified, identified}) })
+	}
+}
+
+func (r *recorder) appendRepos(repos *[]int32, dids ...string) error {
+	for _, did := range dids {
+		repo, known := r.net.Lookup(did)
+		if !known {
+			return malformed("%s is not in the network", did)
+		}
+		*repos = append(*repos, int32(repo.Index))
+	}
+	return nil
 }
 
 // excluded reports whether the account ends erased or hidden by the operator.

@@ -19,6 +19,7 @@ import (
 // startReaders asks one node each kind of question in a loop of its own, so that one that hangs stops no other.
 func (r *recorder) startReaders(ctx context.Context, wg *sync.WaitGroup, node int) {
 	every := func(pause time.Duration, ask func()) {
+		pause = max(pause, min(pause*time.Duration(r.cfg.ReadSlower), time.Second))
 		wg.Go(func() {
 			for sleep(ctx, pause) {
 				ask()
@@ -50,6 +51,11 @@ func (r *recorder) startReaders(ctx context.Context, wg *sync.WaitGroup, node in
 	})
 	every(200*time.Millisecond, func() { r.readCounts(ctx, node) })
 	every(time.Second, func() { r.sample(ctx, node) })
+	every(2*time.Second, func() { r.readExclusions(ctx, node) })
+	every(2*time.Second, func() { r.readOrderedIdentities(ctx, node) })
+	for claim, pause := range map[Claim]time.Duration{Ready: 500 * time.Millisecond, Spare: time.Second, Live: 2 * time.Second} {
+		every(pause, func() { r.probe(ctx, node, claim) })
+	}
 }
 
 // pick returns mostly the repo that has just changed, and sometimes any.
@@ -181,6 +187,18 @@ func (r *recorder) readCounts(ctx context.Context, node int) {
 		read.Counts[i] = int32(counts["records "+nsid])
 	}
 	r.note(func(rec *Record) { rec.CountReads = append(rec.CountReads, read) })
+}
+
+// probe records the claim, if the node makes it.
+func (r *recorder) probe(ctx context.Context, node int, claim Claim) {
+	ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
+	defer cancel()
+	start := now()
+	body, err := r.send(ctx, node, http.MethodGet, [...]string{Ready: "/readyz", Spare: "/restartz", Live: "/v1/status"}[claim], nil)
+	var status struct{ Staleness struct{ Live bool } }
+	if err == nil && (claim != Live || json.Unmarshal(body, &status) == nil && status.Staleness.Live) {
+		r.note(func(rec *Record) { rec.Probes = append(rec.Probes, Probe{Call{node, start, now()}, claim}) })
+	}
 }
 
 func (r *recorder) sample(ctx context.Context, node int) {

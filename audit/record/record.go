@@ -79,6 +79,8 @@ type Record struct {
 	Identities []Identity
 	Reads      []Read
 	CountReads []CountRead
+	Lists      []List
+	Probes     []Probe
 	Tallies    []Tally
 	Finishers  []int // the nodes that were asked for the final state
 	Unready    []int // those that were running then, but not ready
@@ -168,7 +170,12 @@ type Server struct {
 	Limit    int // requests a Window, until the traffic ends
 	Window   time.Duration
 	Requests []sim.Request
+
+	OperatorLimit int // requests an OperatorWindow, if the nodes were given a --host-limit for it
 }
+
+// OperatorWindow is the time in a --host-limit.
+const OperatorWindow = 5 * time.Second
 
 // Feed is what one consumer received.
 type Feed struct {
@@ -259,6 +266,36 @@ type CountRead struct {
 	Call
 	Counts Counts
 }
+
+// List is the accounts that one answer named.
+type List struct {
+	Call
+	Kind  string
+	Repos []int32
+}
+
+// The kinds of List.
+const (
+	Erased     = "erased"     // in /v1/exclusions
+	Blocked    = "blocked"    // the same
+	Identified = "identified" // given a key by /v1/identities, of those that were last erased or hidden
+)
+
+// Probe is a claim that a node made. Refusals are not recorded.
+type Probe struct {
+	Call
+	Claim Claim
+}
+
+// Claim is something that a node says of itself or of the cluster.
+type Claim uint8
+
+// The claims.
+const (
+	Ready Claim = iota // /readyz
+	Spare              // /restartz
+	Live               // staleness.live in /v1/status
+)
 
 // Tally is a final count. Its key is "likes URI", "reposts URI", "followers DID" or "records NSID".
 type Tally struct {

@@ -180,3 +180,37 @@ func TestTheTruthFollowsTheOperator(t *testing.T) {
 	require.NotZero(t, r.rec.Repos[1].Revs[0].Counts[0])
 	require.Equal(t, likes, r.rec.Totals["records "+Collections[0]], "the final counts leave out the erased and the hidden")
 }
+
+func TestListsAndClaimsAreRecorded(t *testing.T) {
+	r := hostAsNode(t)
+	did := func(repo int) string { return r.net.Repo(repo).DID() }
+	replies := map[string]string{
+		"/v1/exclusions?cursor=":  fmt.Sprintf(`{"erased":[%q],"blocked":[%q],"cursor":"c"}`, did(0), did(1)),
+		"/v1/exclusions?cursor=c": fmt.Sprintf(`{"blocked":[%q]}`, did(2)),
+		"/v1/identities":          fmt.Sprintf(`{"identities":[{"did":%q},{"did":%q,"key":"k"}]}`, did(0), did(1)),
+		"/v1/status":              `{"staleness":{"live":false}}`,
+		"/readyz":                 `{}`,
+	}
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		reply, ok := replies[req.RequestURI]
+		if !ok {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprint(w, reply)
+	}))
+	defer node.Close()
+	r.cfg.Nodes[0], r.ordered = node.Listener.Addr().String(), []post{{}}
+	r.readExclusions(t.Context(), 0)
+	r.readOrderedIdentities(t.Context(), 0)
+	lists := map[string][]int32{}
+	for _, list := range r.rec.Lists {
+		lists[list.Kind] = list.Repos
+	}
+	require.Equal(t, map[string][]int32{Erased: {0}, Blocked: {1, 2}, Identified: {1}}, lists)
+
+	for _, claim := range []Claim{Ready, Spare, Live} {
+		r.probe(t.Context(), 0, claim)
+	}
+	require.Len(t, r.rec.Probes, 1)
+	require.Equal(t, Ready, r.rec.Probes[0].Claim)
+}

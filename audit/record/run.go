@@ -14,13 +14,16 @@ import (
 
 // Config describes a run.
 type Config struct {
-	Network   sim.Config
-	Nodes     []string // HTTP addresses, as host:port
-	Password  string
-	Late      time.Duration   // how long into the traffic the third consumer starts
-	OrdersFor time.Duration   // how long the operator erases and hides accounts; zero for as long as the traffic
-	Settle    time.Duration   // how long the mirror may take to match a quiet network
-	Stop      <-chan struct{} // closing it ends the traffic early
+	Network    sim.Config
+	Nodes      []string // HTTP addresses, as host:port
+	Password   string
+	Late       time.Duration   // how long into the traffic the third consumer starts
+	OrdersFor  time.Duration   // how long the operator erases and hides accounts; zero for as long as the traffic
+	OrderPause time.Duration   // between the operator's orders
+	ReadSlower int             // multiplies the readers' pauses, up to a second
+	HostLimit  int             // the --host-limit that the nodes have for the second host, in an OperatorWindow; zero for none
+	Settle     time.Duration   // how long the mirror may take to match a quiet network
+	Stop       <-chan struct{} // closing it ends the traffic early
 }
 
 type recorder struct {

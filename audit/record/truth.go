@@ -177,10 +177,13 @@ func (r *recorder) finalTotals(repo sim.Repo) map[string]int64 {
 
 func (r *recorder) writeLogs() {
 	add := func(name string, limits sim.Limits, requests []sim.Request) {
-		r.rec.Servers = append(r.rec.Servers, Server{name, limits.Limit, limits.Window.D(), requests})
+		r.rec.Servers = append(r.rec.Servers, Server{Name: name, Limit: limits.Limit, Window: limits.Window.D(), Requests: requests})
 	}
 	for _, host := range r.net.Hosts() {
 		add(host.URL, host.LimitHistory()[0].Limits, host.Requests())
+	}
+	if r.cfg.HostLimit > 0 {
+		r.rec.Servers[1].OperatorLimit = r.cfg.HostLimit
 	}
 	add("the directory", r.cfg.Network.Directory.Limits, r.net.DirectoryRequests())
 	r.rec.Stats, r.rec.Faults = r.net.Stats(), map[string]int64{}

@@ -38,6 +38,7 @@ func (o *output) addRecord(did string, op *client.Op, version int64) {
 	o.records.AddStrings(did, collection, rkey, op.CID)
 	o.records.AddOptional(jsonColumn, op.Record)
 	o.records.AddOptional(cborColumn, op.RecordCBOR)
+	o.records.AddOptionalInt(firstSeenColumn, op.FirstSeenUS)
 	o.records.AddInt(versionColumn, version)
 }
 

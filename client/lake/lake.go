@@ -77,7 +77,7 @@ type Sink struct {
 // The cardinality has it hold the tombstones in memory, and never the records. Left alone, it would
 // take a folder such as version=2 for a column.
 func View(folder string) string {
-	return strings.ReplaceAll(`CREATE OR REPLACE VIEW records AS SELECT r.did, r.collection, r.rkey, cid, record, cbor,
+	return strings.ReplaceAll(`CREATE OR REPLACE VIEW records AS SELECT r.did, r.collection, r.rkey, cid, record, cbor, first_seen_at,
   split_part(typeof(m.partial), '"', 2)::VARCHAR[] AS partial
 FROM (FROM read_parquet('lake/manifests/*.parquet', hive_partitioning = false) LIMIT 0) m
 RIGHT JOIN read_parquet('lake/records/*.parquet', filename = true, hive_partitioning = false) r ON false

@@ -53,9 +53,9 @@ type (
 
 // The columns, by number.
 const (
-	didColumn, collectionColumn, rkeyColumn = 0, 1, 2
-	jsonColumn, cborColumn, versionColumn   = 4, 5, 6
-	cancelsColumn, dueColumn                = 3, 4
+	didColumn, collectionColumn, rkeyColumn                = 0, 1, 2
+	jsonColumn, cborColumn, firstSeenColumn, versionColumn = 4, 5, 6, 7
+	cancelsColumn, dueColumn                               = 3, 4
 )
 
 // manifest is the whole state of a folder.

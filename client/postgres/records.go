@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -31,6 +32,7 @@ const createRecords = `
 		cbor       bytea,
 		rev        text COLLATE "C",
 		arrived_at timestamptz,
+		first_seen_at timestamptz,
 		PRIMARY KEY (did, collection, rkey))`
 
 const (
@@ -39,8 +41,8 @@ const (
 		SELECT did, collection, rkey, cid, record, exact_json, cbor FROM records LIMIT 0`
 
 	// Adding a column with no default rewrites nothing, so earlier rows have nulls.
-	addColumns = `ALTER TABLE records ADD IF NOT EXISTS rev text COLLATE "C", ADD IF NOT EXISTS arrived_at timestamptz`
-	hasColumns = `SELECT count(*) = 2 FROM pg_attribute WHERE attrelid = to_regclass(quote_ident(current_schema()) || '.' || $1) AND attname IN ('rev', 'arrived_at')`
+	addColumns = `ALTER TABLE records ADD IF NOT EXISTS rev text COLLATE "C", ADD IF NOT EXISTS arrived_at timestamptz, ADD IF NOT EXISTS first_seen_at timestamptz`
+	hasColumns = `SELECT count(*) = 3 FROM pg_attribute WHERE attrelid = to_regclass(quote_ident(current_schema()) || '.' || $1) AND attname IN ('rev', 'arrived_at', 'first_seen_at')`
 
 	createVisible = `CREATE OR REPLACE VIEW visible_records AS SELECT records.* FROM records JOIN repos USING (did) WHERE status = 'active'`
 
@@ -49,11 +51,11 @@ const (
 		DELETE FROM records r USING unnest($1::text[], $2::text[], $3::text[]) AS gone (did, collection, rkey)
 		WHERE (r.did, r.collection, r.rkey) = (gone.did, gone.collection, gone.rkey)`
 	updateRecords = `
-		INSERT INTO records (did, collection, rkey, cid, record, exact_json, cbor, rev, arrived_at)
-		SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::jsonb[], $6::text[], $7::bytea[], $8::text[], $9::timestamptz[])
+		INSERT INTO records (did, collection, rkey, cid, record, exact_json, cbor, rev, arrived_at, first_seen_at)
+		SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::jsonb[], $6::text[], $7::bytea[], $8::text[], $9::timestamptz[], $10::timestamptz[])
 		ON CONFLICT (did, collection, rkey) DO UPDATE
 		SET cid = excluded.cid, record = excluded.record, exact_json = excluded.exact_json, cbor = excluded.cbor,
-			rev = excluded.rev, arrived_at = excluded.arrived_at`
+			rev = excluded.rev, arrived_at = excluded.arrived_at, first_seen_at = excluded.first_seen_at`
 	updateRepos = `
 		INSERT INTO repos AS r (did, rev, status, handle, host)
 		SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::text[])
@@ -63,7 +65,7 @@ const (
 
 const ownSchema = "give the sink a database of its own, or a schema with ?search_path=NAME"
 
-var recordColumns = []string{"did", "collection", "rkey", "cid", "record", "exact_json", "cbor", "rev", "arrived_at"}
+var recordColumns = []string{"did", "collection", "rkey", "cid", "record", "exact_json", "cbor", "rev", "arrived_at", "first_seen_at"}
 
 // CreateRecords is the [Sink.Setup] that makes the tables of [WriteRecords], or adds the columns
 // that they lack. It refuses tables that are another consumer's.
@@ -197,11 +199,14 @@ func recordRow(w sink.Write) []any {
 	op := w.Last
 	collection, rkey := op.Split()
 	record, changed := JSONB(op.Record)
-	var exact any
+	var exact, firstSeen any
 	if changed {
 		exact = string(op.Record)
 	}
-	return []any{w.Change.DID, collection, rkey, op.CID, record, exact, op.RecordCBOR, w.Change.Rev, sink.Arrival(w.Change)}
+	if op.FirstSeenUS != 0 {
+		firstSeen = time.UnixMicro(op.FirstSeenUS)
+	}
+	return []any{w.Change.DID, collection, rkey, op.CID, record, exact, op.RecordCBOR, w.Change.Rev, sink.Arrival(w.Change), firstSeen}
 }
 
 // repoRows also returns the repos whose records must be deleted first.

@@ -8,7 +8,6 @@ import (
 )
 
 func TestLanguages(t *testing.T) {
-	app := atmirror.AppConfig{Name: "languages", Version: 1, App: atmirror.AppFunc(apply)}
 	m := apptest.Start(t, atmirror.Config{Apps: []atmirror.AppConfig{app}, Routes: routes})
 	alice := m.Account("alice")
 	post := alice.Create("app.bsky.feed.post", `{"text": "hej", "langs": ["sv"]}`)

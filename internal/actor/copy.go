@@ -1,9 +1,20 @@
 package actor
 
+import "github.com/larkfeed/atmirror/internal/atp"
+
 // What the leader has done with a repo's place in the store.
 
 // Counts is some records, those of them that the mirror does not keep, and those of the others that it has refused.
-type Counts struct{ Records, Unkept, Refused int64 }
+type Counts struct {
+	Records, Unkept, Refused int64
+	FirstSeenSum             uint32
+}
+
+// Seen adds n records that were first seen at a time. The sum is of hashes, so that any bit of a time counts.
+func (c Counts) Seen(n int64, at atp.Micros) Counts {
+	c.FirstSeenSum += uint32(n) * uint32(at*0x9e3779b97f4a7c15>>32)
+	return c
+}
 
 // Plus adds n records, which are kept or not.
 func (c Counts) Plus(n int64, kept bool) Counts {
@@ -23,11 +34,13 @@ func (s *State) BeganCopy(copyID uint64) { s.Copy = copyID }
 // Packed replaces the copy with a new one, which has no rows yet.
 func (s *State) Packed(copyID uint64, c Counts) {
 	s.Copy, s.Rows, s.Records, s.Unkept, s.RefusedRecords, s.Counted = copyID, 0, c.Records, c.Unkept, c.Refused, true
+	s.FirstSeenSum = c.FirstSeenSum
 }
 
 // Added counts the records that rows have added to the copy, less those that they removed.
 func (s *State) Added(c Counts) {
 	s.Records, s.Unkept, s.RefusedRecords = s.Records+c.Records, s.Unkept+c.Unkept, s.RefusedRecords+c.Refused
+	s.FirstSeenSum += c.FirstSeenSum
 }
 
 // AddedRows counts rows that were written on the copy's packs. A fold makes n negative.
@@ -43,7 +56,7 @@ func (s *State) CountedUnkept(was *State, unkept int64) {
 
 // Emptied follows the deletion of all that was stored under the repo's ID, and gives it another.
 func (s *State) Emptied(id uint32) {
-	s.ID, s.Copy, s.Records, s.Unkept, s.RefusedRecords, s.Rows = id, 0, 0, 0, 0, 0
+	s.ID, s.Copy, s.Records, s.Unkept, s.RefusedRecords, s.Rows, s.FirstSeenSum = id, 0, 0, 0, 0, 0, 0
 }
 
 // Freeze makes the repo's commits wait for a large change.

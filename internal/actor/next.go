@@ -32,7 +32,7 @@ func (r *Repo) Next(w World) Task {
 		return Withdraw
 	case r.TellIdentity:
 		return TellIdentity
-	case r.Served() && r.Skipped != "" && !r.Damaged:
+	case r.ReplayDue():
 		return Replay // Before the inbox, whose first commit may park the repo at every try.
 	case r.Review && (!r.blocked() || r.awaitsCopy() || r.unchosen(w) && !r.Active()):
 		return ReviewInbox
@@ -42,6 +42,14 @@ func (r *Repo) Next(w World) Task {
 
 // NeedsReplay reports whether an app was added since the repo was loaded.
 func (s *State) NeedsReplay(w World) bool { return s.Loaded() && s.Apps < w.LastApp }
+
+// ForRepair is among State.Skipped if the apps there have waited for a repair. They may want a hidden account too. No app has this ID.
+const ForRepair = 0
+
+// ReplayDue reports whether an app that was skipped may be given the repo now.
+func (s *State) ReplayDue() bool {
+	return s.Loaded() && s.Skipped != "" && !s.Damaged && (s.Active() || s.Skipped.Has(ForRepair))
+}
 
 // Replayed records that all apps up to last have the repo, but for skipped.
 func (r *Repo) Replayed(last uint32, skipped AppSet) {

@@ -13,7 +13,7 @@ func (s *State) Owed(w World) bool {
 	case s.needsLookup() || s.Check && s.Host != "" && s.CheckAt <= w.Now.Add(RetryCap):
 		return true
 	case !s.Active():
-		return s.awaitsCopy() || s.NeedsPurge() || s.NeedsWithdrawal()
+		return s.awaitsCopy() || s.NeedsPurge() || s.NeedsWithdrawal() || s.ReplayDue()
 	}
 	return s.outOfStep() && s.Host != "" || s.Loaded() && (s.Hint > s.Rev || s.Seen > s.Rev || s.Skipped != "")
 }

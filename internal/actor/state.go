@@ -77,15 +77,17 @@ type State struct {
 	Records        int64
 	Unkept         int64 // of Records, those of which a partial mirror has only the CID
 	RefusedRecords int64 // of the others, those whose content is not taken; from version.Seventh
-	Counted        bool  // Unkept counts the whole copy, and not only the commits since format 1
-	Filters        Filters
-	Rows           int64  // ops written since the last fold; the copy has no more rows on its packs
-	Stage          uint64 // in format 1, app rows that were still draining into place
-	VerifiedAt     Time   // when the stored records were last shown to give Root
-	Damaged        bool   // they did not; nothing is served or applied until a repair
+	// FirstSeenSum is to the times at which the records were first seen what Root is to their contents; from version.Seventh.
+	FirstSeenSum uint32
+	Counted      bool // Unkept counts the whole copy, and not only the commits since format 1
+	Filters      Filters
+	Rows         int64  // ops written since the last fold; the copy has no more rows on its packs
+	Stage        uint64 // in format 1, app rows that were still draining into place
+	VerifiedAt   Time   // when the stored records were last shown to give Root
+	Damaged      bool   // they did not; nothing is served or applied until a repair
 
 	Apps    uint32 // every app with an ID up to this one has seen the repo...
-	Skipped AppSet // ...but for these, which wait until the account is active
+	Skipped AppSet // ...but for these, which wait for a repair, or until the account is active
 	// Withdraw is set from a change of status until no app that wants only active accounts has the records from before it.
 	Withdraw bool
 	InLog    InLog
@@ -227,7 +229,7 @@ func (s *State) Wanted() (Class, bool) {
 // HasWorkInHand reports whether a new leader must take the repo up at once.
 func (s *State) HasWorkInHand() bool {
 	return s.Stage != 0 || s.needsLookup() && s.LookupAt == 0 ||
-		!s.Parked() && (s.NeedsPurge() || s.NeedsWithdrawal() || s.TellStatus || s.TellIdentity || s.Active() && !s.Damaged && (s.Review || s.Skipped != ""))
+		!s.Parked() && (s.NeedsPurge() || s.NeedsWithdrawal() || s.TellStatus || s.TellIdentity || s.ReplayDue() || s.Active() && !s.Damaged && s.Review)
 }
 
 // WakeAt is when the first of the repo's waits ends, or 0.

@@ -33,6 +33,9 @@ type Config struct {
 	Name    string
 	Version int
 	App     App
+	// Collections, if any, are the only ones whose ops the app gets: names, or prefixes that end in "*". It still gets every
+	// change, perhaps with no op. A new version is then built from those records alone. Raise Version to change the list.
+	Collections []string
 	// ActiveOnly takes an account's records from the app while the account is hidden, so that
 	// counters leave them out. The app gets a [Withdraw], and on the account's return a [Snapshot]
 	// from nothing. Raise Version to change it.

@@ -46,7 +46,7 @@ func ParseCID(s string) (CID, error) {
 }
 
 // Valid reports whether c is a version 1 CID with a one-byte codec and a SHA-256 digest.
-func (c CID) Valid() bool { return c.WellFormed() && c[2] == 0x12 }
+func (c CID) Valid() bool { return binary.BigEndian.Uint32(c[:])&^0x7f0000 == 0x01001220 }
 
 // WellFormed is Valid for any hash of that size.
 func (c CID) WellFormed() bool { return c[0] == 1 && c[1] < 0x80 && c[2] < 0x80 && c[3] == 0x20 }

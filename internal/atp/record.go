@@ -101,9 +101,8 @@ func (r Record) Field(path ...string) (Record, bool) {
 
 // Items yields the elements of the array at path, or nothing.
 func (r Record) Items(path ...string) iter.Seq[Record] {
-	start := r.seek(path)
 	return func(yield func(Record) bool) {
-		in := start
+		in := r.seek(path)
 		for range in.Len(dagcbor.Array) {
 			if item := in.Skip(); in.Err() != nil || !yield(item) {
 				return

@@ -1,7 +1,9 @@
 package atp
 
 import (
+	"encoding/binary"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -17,6 +19,17 @@ const (
 	clockBits   = 10
 )
 
+// A load reads and writes several TIDs for each record, and a branch on each character is often mispredicted.
+var tidValues, tidPairs = func() (values [256]uint8, pairs [1 << 10]uint16) {
+	for c := range values {
+		values[c] = uint8(strings.IndexByte(tidAlphabet, byte(c)))
+	}
+	for i := range pairs {
+		pairs[i] = uint16(tidAlphabet[i>>5])<<8 | uint16(tidAlphabet[i&31])
+	}
+	return values, pairs
+}()
+
 // RevAt returns the revision for a time and a 10-bit clock identifier.
 func RevAt(t time.Time, clock uint16) Rev {
 	return Rev(t.UnixMicro())<<clockBits | Rev(clock&(1<<clockBits-1))
@@ -26,7 +39,7 @@ func RevAt(t time.Time, clock uint16) Rev {
 func ParseRev(s string) (Rev, error) {
 	r, ok := RevFromText(s)
 	if !ok {
-		return 0, fmt.Errorf("%.40q is not a TID", s)
+		return 0, fmt.Errorf("%.40q is not a TID", strings.Clone(s)) // So s need not be on the heap.
 	}
 	return r, nil
 }
@@ -36,15 +49,13 @@ func RevFromText[T string | []byte](s T) (r Rev, ok bool) {
 	if len(s) != tidLen || s[0] > 'j' {
 		return 0, false
 	}
+	var all uint8
 	for i := range tidLen {
-		switch c := s[i]; {
-		case c >= '2' && c <= '7':
-			r = r<<5 | Rev(c-'2')
-		case c >= 'a' && c <= 'z':
-			r = r<<5 | Rev(c-'a'+6)
-		default:
-			return 0, false
-		}
+		value := tidValues[s[i]]
+		r, all = r<<5|Rev(value), all|value
+	}
+	if all >= 32 {
+		return 0, false
 	}
 	return r, true
 }
@@ -61,10 +72,12 @@ func (r Rev) String() string {
 
 // AppendText appends what String returns. It never fails.
 func (r Rev) AppendText(dst []byte) ([]byte, error) {
-	for shift := 60; r != 0 && shift >= 0; shift -= 5 {
-		dst = append(dst, tidAlphabet[r>>shift&31])
+	if r == 0 {
+		return dst, nil
 	}
-	return dst, nil
+	pair := func(shift int) uint64 { return uint64(tidPairs[r>>shift&1023]) }
+	dst = binary.BigEndian.AppendUint64(append(dst, tidAlphabet[r>>60]), pair(50)<<48|pair(40)<<32|pair(30)<<16|pair(20))
+	return binary.BigEndian.AppendUint32(dst, uint32(pair(10)<<16|pair(0))), nil
 }
 
 // MarshalText implements encoding.TextMarshaler.

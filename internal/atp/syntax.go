@@ -121,6 +121,25 @@ func ValidPath(s string) bool {
 	return ValidNSID(collection) && ValidRecordKey(rkey)
 }
 
+// Paths checks a run of paths, of which most are in the collection of the one before. The zero value is ready.
+type Paths struct {
+	prefix [64]byte // a valid collection, and a slash
+	n      int
+}
+
+// Valid is ValidPath. It does not keep s.
+func (p *Paths) Valid(s string) bool {
+	if n := p.n; n > 0 && len(s) >= n && s[:n] == string(p.prefix[:n]) {
+		return ValidRecordKey(s[n:])
+	} else if !ValidPath(s) {
+		return false
+	}
+	if n := strings.IndexByte(s, '/') + 1; n <= len(p.prefix) {
+		p.n = copy(p.prefix[:], s[:n])
+	}
+	return true
+}
+
 // SplitPath returns the collection and the record key of a path.
 func SplitPath(path string) (collection, rkey string) {
 	collection, rkey, _ = strings.Cut(path, "/")

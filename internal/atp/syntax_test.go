@@ -62,6 +62,31 @@ func FuzzSyntaxAgreesWithIndigo(f *testing.F) {
 	})
 }
 
+func TestARunOfPathsIsJudgedAsEachAlone(t *testing.T) {
+	long := strings.Repeat("abcdefghi.", 7) + "j"
+	all := []string{"", "/", "a.b.c", "a.b.c/", "a.b.c/d", "a.b.c/..", "a.b.c/d/e", "a.b.c/d e", "a.b.cd/e", "a.b.c-/e", "a.b/c", long + "/a", long + "-/a", long[:64] + "a"}
+	for _, before := range all {
+		for _, path := range all {
+			var paths atp.Paths
+			require.Equal(t, atp.ValidPath(before), paths.Valid(before))
+			require.Equal(t, atp.ValidPath(path), paths.Valid(path), "%q after %q", path, before)
+		}
+	}
+}
+
+func TestEveryByteInEveryPlaceOfATID(t *testing.T) {
+	for i := range 13 * 256 {
+		text := []byte("3jzfcijpj2z2a")
+		text[i/256] = byte(i)
+		theirs, err := syntax.ParseTID(string(text))
+		rev, ok := atp.RevFromText(text)
+		if require.Equal(t, err == nil, ok, "%q", text); ok {
+			require.Equal(t, theirs.Integer(), uint64(rev))
+			require.Equal(t, string(text), rev.String())
+		}
+	}
+}
+
 func TestRevHoldsTimeAndClock(t *testing.T) {
 	at := time.UnixMicro(1688137381887007)
 	require.Equal(t, "3jzfcijpj2z2a", atp.RevAt(at, 6).String())

@@ -1,9 +1,7 @@
 package changelog
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/collections"
@@ -42,29 +40,4 @@ func (f *Filter) wantsRepo(did string) bool {
 // events pass any filter, or a consumer would keep serving a hidden account.
 func (f *Filter) needsOp(c *Part) bool {
 	return len(f.Collections) > 0 && (c.Kind == app.Commit || c.Kind == app.Snapshot) && (c.Since != 0 || !f.AllRepos)
-}
-
-// pathRange is the paths from lo up to but not including hi, where "" is no limit.
-type pathRange struct{ lo, hi string }
-
-// ranges returns, in order, where the paths of the wanted collections are, from a path on.
-func (f *Filter) ranges(from string) (ranges []pathRange) {
-	if len(f.Collections) == 0 {
-		return []pathRange{{lo: from}}
-	}
-	var all []pathRange
-	for _, pattern := range f.Collections {
-		prefix, wild := strings.CutSuffix(pattern, "*")
-		if !wild {
-			prefix += "/"
-		}
-		all = append(all, pathRange{prefix, prefix + "\xff"})
-	}
-	slices.SortFunc(all, func(a, b pathRange) int { return cmp.Compare(a.lo, b.lo) })
-	for _, r := range all {
-		if r.lo = max(r.lo, from); r.lo < r.hi {
-			ranges, from = append(ranges, r), r.hi
-		}
-	}
-	return ranges
 }

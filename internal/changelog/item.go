@@ -17,7 +17,7 @@ import (
 //
 //	head: kind, flags, since (8), rev (8), did, status, handle, host
 //	op:   flags, bytes of path shared with the op before, rest of path,
-//	      [record or CID], [old record or CID]
+//	      [record or CID], [old record or CID], [first seen]
 //
 // A record's CID is left out when it can be worked out again from the record.
 // It would be the largest part of an op that no compression can shrink.
@@ -25,6 +25,7 @@ const (
 	headActive = 1 << iota
 	headHasOps
 	headSameHandle
+	headLostTimes // from version.Seventh
 )
 
 // An op's flags are its action, then two bits each for the new and the old side.
@@ -34,6 +35,8 @@ const (
 
 	newShift = 2
 	oldShift = 4
+
+	opFirstSeen = 1 << 6 // from version.Seventh
 )
 
 // partBytes is the size of ops at which a change goes on in another item: about
@@ -79,6 +82,8 @@ type Part struct {
 	SameHandle bool
 
 	ops []byte
+	// lostTimes marks the repair of a copy in which some records have lost their FirstSeen.
+	lostTimes bool
 	// returns is set if the change shows an account that may have been told as hidden or purged. No filter leaves it out.
 	returns bool
 }
@@ -113,6 +118,9 @@ func (p *Part) appendHead(dst []byte) []byte {
 	if p.SameHandle {
 		flags |= headSameHandle
 	}
+	if p.lostTimes {
+		flags |= headLostTimes
+	}
 	dst = append(dst, byte(p.Kind), flags)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(p.Since))
 	dst = binary.BigEndian.AppendUint64(dst, uint64(p.Rev))
@@ -130,6 +138,7 @@ func DecodePart(item []byte) (Part, error) {
 	p.Kind = app.Kind(d.take(1)[0])
 	flags := d.take(1)[0]
 	p.Active, p.HasOps, p.SameHandle = flags&headActive != 0, flags&headHasOps != 0, flags&headSameHandle != 0
+	p.lostTimes = flags&headLostTimes != 0
 	p.Since = atp.Rev(binary.BigEndian.Uint64(d.take(8)))
 	p.Rev = atp.Rev(binary.BigEndian.Uint64(d.take(8)))
 	p.DID, p.Status = string(d.sized()), string(d.sized())
@@ -155,16 +164,36 @@ func (p *Part) EachOp(fn func(*atp.Op)) error {
 		op.Action, op.Path = raw.action, paths.String()[paths.Len()-len(raw.path):]
 		op.CID, op.Odd, op.Record = raw.now.fullCID(), atp.OddCID(raw.now.odd), raw.now.record
 		op.Prev, op.OddPrev, op.Old = raw.old.fullCID(), atp.OddCID(raw.old.odd), raw.old.record
+		op.FirstSeen = raw.firstSeen
 		fn(&op)
 	}
 	return nil
 }
 
+// WithoutFirstSeen returns an item for a program from before version.Seventh.
+func WithoutFirstSeen(item []byte) ([]byte, error) {
+	p, err := DecodePart(item)
+	if err != nil {
+		return nil, err
+	}
+	dst := append(make([]byte, 0, len(item)), item[:len(item)-len(p.ops)]...)
+	var last []byte
+	for op, err := range decodeOps(p.ops) {
+		if err != nil {
+			return nil, err
+		}
+		op.firstSeen = 0
+		dst, last = op.append(dst, last, Full), append(last[:0], op.path...)
+	}
+	return dst, nil
+}
+
 // rawOp is an op as it is stored: passing it on takes no hashing.
 type rawOp struct {
-	action   atp.Action
-	path     []byte
-	now, old side
+	action    atp.Action
+	path      []byte
+	now, old  side
+	firstSeen atp.Micros
 }
 
 // opSeq yields ops in path order, each valid until the next. After an error there is nothing more.
@@ -224,6 +253,10 @@ func (op *rawOp) append(dst, before []byte, detail Detail) []byte {
 	dst, newSide := op.now.append(dst, detail != Ops)
 	dst, oldSide := op.old.append(dst, detail == Full)
 	dst[at] = byte(op.action) | newSide<<newShift | oldSide<<oldShift
+	if op.firstSeen != 0 {
+		dst[at] |= opFirstSeen
+		dst = op.firstSeen.Append(dst)
+	}
 	return dst
 }
 
@@ -289,6 +322,9 @@ func (d *decoder) op(op *rawOp) {
 	}
 	op.action, op.path = atp.Action(flags&3), append(op.path[:shared], suffix...)
 	op.now, op.old = d.side(flags>>newShift), d.side(flags>>oldShift)
+	if op.firstSeen = 0; flags&opFirstSeen != 0 {
+		op.firstSeen = atp.MicrosFrom(d.take(atp.MicrosBytes))
+	}
 }
 
 func (d *decoder) side(flags byte) (s side) {

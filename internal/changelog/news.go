@@ -36,7 +36,7 @@ func Retell(u Update, did string, s *actor.State) bool {
 	if !s.InLog.Untold || !s.Loaded() || !s.Active() || s.Damaged || s.InLog.Hidden != 0 {
 		return false
 	}
-	draft := Repaired(&app.Change{Kind: app.Status, DID: did, Since: s.Rev, Rev: s.Rev, Active: true, Handle: s.Handle, Host: s.Host})
+	draft := Repaired(&app.Change{Kind: app.Status, DID: did, Since: s.Rev, Rev: s.Rev, Active: true, Handle: s.Handle, Host: s.Host}, false)
 	draft.entry.newSince = max(PositionAt(s.InLog.Streamed.Time()), allNew)
 	s.InLog.Untold, s.InLog.Retold = false, true
 	draft.Append(u, &s.InLog)
@@ -69,8 +69,10 @@ func (r *reader) takeNews(e *Entry) error {
 			return err
 		}
 	}
+	// Hiding a host does not reach an account that was purged, so none of those shows its old records until it is loaded again.
+	shown := now.Active() && (now.Loaded() || now.Rev == 0)
 	switch {
-	case !now.Active() && (makesUp || e.newSince != 0 || e.part.Kind == app.Commit || e.part.Kind == app.Snapshot):
+	case !shown && (makesUp || e.newSince != 0 || e.part.Kind == app.Commit || e.part.Kind == app.Snapshot):
 		return r.deny(e, head, !now.Gone())
 	case makesUp, e.form == formLoad && e.returned:
 		return r.sendRecords(e, head, allNew)

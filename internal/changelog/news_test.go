@@ -37,6 +37,39 @@ func TestAStalledReaderGetsNothingFromMemoryThatHasGoneOutOfReach(t *testing.T) 
 }
 
 // A repair says nothing of where the stream is. The commits that it covers must not pass for some that the first load had.
+// A host's hiding does not reach an account without a copy, so its state cannot say that it is hidden.
+func TestAReplayLeavesOutRecordsFromBeforeAPurgeUntilTheAccountIsLoadedAgain(t *testing.T) {
+	const did = "did:web:a.test"
+	s := changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{Cluster: 1})
+	s.Change(app.Commit, did, nil)
+	req := changelog.Request{Filter: changelog.Filter{Detail: changelog.New}, From: changelog.Position{Log: s.State(did).InLog.Last, Loads: 1}, MaxBytes: 1 << 20}
+	created := func() (paths []string) {
+		page, err := s.Read(req)
+		require.NoError(t, err)
+		require.True(t, page.AtEnd)
+		req.From, req.Denied = page.Next, page.Denied
+		for _, item := range page.Items {
+			part, err := changelog.DecodePart(item.Data)
+			require.NoError(t, err)
+			require.NoError(t, part.EachOp(func(op *atp.Op) {
+				if op.Action != atp.Delete {
+					paths = append(paths, op.Path)
+				}
+			}))
+		}
+		return paths
+	}
+	records := changelogtest.Records{"a.b.c/d": changelogtest.Text("secret")}
+	s.Change(app.Commit, did, records)
+	s.Edit(did, func(_ changelog.Update, s *actor.State) { s.Status = actor.Untracked })
+	s.Change(app.Purge, did, nil)
+	s.Edit(did, func(_ changelog.Update, s *actor.State) { s.Status = "" })
+	require.Empty(t, created())
+
+	s.Change(app.Snapshot, did, records)
+	require.Equal(t, []string{"a.b.c/d"}, created())
+}
+
 func TestALoadCanHaveOvertakenItsOwnCommitsUntilTheNextApplies(t *testing.T) {
 	const did = "did:web:a.test"
 	s := changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{Cluster: 1})

@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -118,7 +119,7 @@ func (p *past) takeBack(e *Entry) error {
 		if err != nil {
 			return err
 		}
-		ops[string(op.path)] = &rawOp{action: op.action, path: bytes.Clone(op.path), old: side{bytes.Clone(op.old.cid), bytes.Clone(op.old.record), bytes.Clone(op.old.odd)}}
+		ops[string(op.path)] = &rawOp{action: op.action, path: bytes.Clone(op.path), firstSeen: op.firstSeen, old: side{bytes.Clone(op.old.cid), bytes.Clone(op.old.record), bytes.Clone(op.old.odd)}}
 	}
 	return nil
 }
@@ -127,10 +128,10 @@ func (p *past) takeBack(e *Entry) error {
 func (r *reader) records(p *past) opSeq {
 	from := r.Page.Path
 	return func(yield func(*rawOp, error) bool) {
-		for _, paths := range r.Filter.ranges(from) {
+		for _, paths := range r.Filter.Collections.Ranges(from) {
 			records := storedRecords(r.copies, p.copy, paths)
 			for _, u := range p.undos {
-				records = undone(records, u.pull(r.view, paths.lo), paths.hi)
+				records = undone(records, u.pull(r.view, paths.Lo), paths.Hi)
 			}
 			for op, err := range records {
 				if !yield(op, err) || err != nil {
@@ -141,11 +142,11 @@ func (r *reader) records(p *past) opSeq {
 	}
 }
 
-func storedRecords(copies *store.Copies, copyID uint64, r pathRange) opSeq {
+func storedRecords(copies *store.Copies, copyID uint64, r collections.Range) opSeq {
 	return func(yield func(*rawOp, error) bool) {
 		op := &rawOp{action: atp.Create}
-		for s, err := range copies.Records(copyID, r.lo, r.hi) {
-			if op.path, op.now = s.Path, (side{record: s.Record}); s.Codec != atp.CodecCBOR || len(s.Record) == 0 {
+		for s, err := range copies.Records(copyID, r.Lo, r.Hi) {
+			if op.path, op.now, op.firstSeen = s.Path, (side{record: s.Record}), s.FirstSeen; s.Codec != atp.CodecCBOR || len(s.Record) == 0 {
 				cid, odd := s.CID()
 				op.now.cid, op.now.odd = cid[:], []byte(odd)
 			}
@@ -178,7 +179,7 @@ func undone(records opSeq, next pullOps, hi string) opSeq {
 		// restore takes back the ops while they are due, and reports whether to go on.
 		restore := func(due func() bool) bool {
 			for ; op != nil && due(); op, failure = next() {
-				if was.path, was.now = op.path, op.old; op.action != atp.Create && !yield(was, nil) {
+				if was.path, was.now, was.firstSeen = op.path, op.old, op.firstSeen; op.action != atp.Create && !yield(was, nil) {
 					return false
 				}
 			}

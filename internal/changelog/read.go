@@ -266,11 +266,14 @@ func (r *reader) takeChange(e *Entry) error {
 	load.Returned = e.returned || mark.Withheld || r.resumed() && r.neverShown(e.before)
 	// A change does no harm to such a consumer, though it lacks the repo.
 	bearsRepeats := r.Numbered || r.resumed() && !r.Replace && e.form != formUnsure
+	lostTimes := e.part.lostTimes && !r.Numbered && r.Filter.Detail != Heads && !r.NoDeletes
 	switch withheld := mark.Withheld || r.neverShown(e.before); {
 	case err != nil:
 		return err
-	case mayBeHeld, (e.form == formErased || e.form == formUnsure) && !withheld && r.Replace:
+	case mayBeHeld, (e.form == formErased || e.form == formUnsure || lostTimes) && !withheld && r.Replace:
 		return r.give(load, e.At, true)
+	case lostTimes && (!withheld || mark.MaybeSent) && !r.Replace:
+		return fmt.Errorf("%w: the copy of %s was damaged, and some of its records have lost their first_seen_us", ErrLapsed, e.part.DID)
 	case r.Filter.ActiveOnly && !withheld && e.concernsHiding():
 		return r.takeHiding(e, load)
 	case withheld && e.form == formErased && e.part.Status == actor.Erased && !r.Replace:

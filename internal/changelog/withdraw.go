@@ -52,7 +52,7 @@ func (r *reader) withdraw(head Part, load store.Load, at uint64) error {
 	return r.send(head, at, func(yield func(*rawOp, error) bool) {
 		for op, err := range records {
 			if err == nil {
-				op = &rawOp{action: atp.Delete, path: op.path, old: op.now}
+				op = &rawOp{action: atp.Delete, path: op.path, old: op.now, firstSeen: op.firstSeen}
 			}
 			if !yield(op, err) {
 				return

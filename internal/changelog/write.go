@@ -82,13 +82,14 @@ func (d *Draft) SameHandle() {
 }
 
 func (raw *rawOp) set(op *atp.Op) {
-	raw.action, raw.path = op.Action, append(raw.path[:0], op.Path...)
+	raw.action, raw.path, raw.firstSeen = op.Action, append(raw.path[:0], op.Path...), op.FirstSeen
 	raw.now, raw.old = sideOf(&op.CID, op.Odd, op.Record), sideOf(&op.Prev, op.OddPrev, op.Old)
 }
 
-// Repaired returns the entry that says that a damaged copy can be read again.
-func Repaired(c *app.Change) *Draft {
+// Repaired returns the entry that says that a damaged copy can be read again, and whether some records have lost their FirstSeen.
+func Repaired(c *app.Change, lostTimes bool) *Draft {
 	part := headOf(c)
+	part.lostTimes = lostTimes
 	return &Draft{entry: Entry{form: formRepaired, part: part}, item: part.appendHead(nil)}
 }
 

@@ -129,6 +129,17 @@ func (c *Wall) Agreed() time.Time {
 	return date.Add(-skew)
 }
 
+// Fine is Agreed for dates that are put in order. A witness gives whole seconds, and late, so Agreed
+// puts even a right clock back, by another amount after each reply. Fine passes over so small a skew.
+func (c *Wall) Fine() time.Time {
+	const blur = 2 * time.Second
+	date, skew := c.read()
+	if skew.Abs() < blur {
+		return date
+	}
+	return date.Add(-skew)
+}
+
 // Witnessed is a date that has surely come: the machine's, put back if every witness says so. It is zero until one has spoken.
 func (c *Wall) Witnessed() time.Time {
 	if c.Heard().IsZero() {

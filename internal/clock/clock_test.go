@@ -40,3 +40,16 @@ func TestTheDateIsPutForwardOnlyIfEveryWitnessAgrees(t *testing.T) {
 		check(0, 0)
 	})
 }
+
+func TestAFineDateIsTheMachinesUnlessThatIsWrong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var wall Wall
+		heard := func(date time.Time) { wall.Observe("relay", http.Header{"Date": {date.UTC().Format(http.TimeFormat)}}) }
+		time.Sleep(900 * time.Millisecond)
+		heard(time.Now())
+		require.Equal(t, 900*time.Millisecond, time.Since(wall.Agreed()))
+		require.Zero(t, time.Since(wall.Fine()))
+		heard(time.Now().Add(-time.Hour))
+		require.Equal(t, wall.Agreed(), wall.Fine())
+	})
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/version"
 )
@@ -189,10 +190,11 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 	} else if cfg.listens() && len(cfg.Join) == 0 {
 		return false, errors.New("an empty node with --peer-listen needs --join: list the cluster's nodes, or only this one to create a cluster of one")
 	}
+	bulk.Of(cfg.DB).Allow(func() bool { return c.view.Load() != nil && c.ActiveVersion() >= version.Seventh })
 	c.host, err = replica.Open(replica.Config{
 		Dir: cfg.FS.PathJoin(cfg.Dir, raftDir), FS: cfg.FS, DB: cfg.DB, Format1: c.file.Format == 1,
 		Transport: &transport{c: c}, OnLead: c.onLead, Placed: c.placed, SameZone: c.sameZone, MayHaveGrown: c.mayHaveGrown, OnWrite: cfg.OnWrite, Watcher: cfg.Watcher, OnUnreadable: cfg.OnUnreadable,
-		Sched: cfg.Sched, Strain: cfg.Strain, Borrowed: cfg.Borrowed, Work: c.work, Logger: c.log,
+		Sched: cfg.Sched, Strain: cfg.Strain, Borrowed: cfg.Borrowed, Derived: cfg.Derived, Work: c.work, Logger: c.log,
 		OnOutdated: func() {
 			c.fail(fmt.Errorf("another node runs on a copy of %s, or this one on a copy of its directory, and the other has taken this one's place: "+
 				"keep only one of the two, and give a new node an empty directory", cfg.Dir))

@@ -67,7 +67,7 @@ type Config struct {
 	Apps func(clusterVersion int) []string
 	// OnLead is as in package replica, for shards only.
 	OnLead func(shard int, lead *replica.Lead)
-	// Watcher, OnWrite, OnUnreadable, Sched, Strain and Borrowed are as in package replica.
+	// Watcher, OnWrite, OnUnreadable, Sched, Strain, Borrowed and Derived are as in package replica.
 	Watcher      replica.Watcher
 	OnWrite      func(shard uint16, batch []byte)
 	OnUnreadable func(shard uint16, err error)
@@ -76,6 +76,7 @@ type Config struct {
 	Busy     func() float64
 	Strain   func() string
 	Borrowed func() uint64
+	Derived  func() int64
 	// Waits, if set, times the kinds of work that package replica cannot see. It must not block.
 	Waits func() fitness.Waits
 	// Backlog, if set, is how long events wait in half of the shards that this node leads. It must not block.
@@ -162,6 +163,12 @@ func defaultSealDir() string {
 }
 
 func (cfg *Config) listens() bool { return cfg.PeerListen != "" || cfg.Listener != nil }
+
+// Validate reports the mistakes that Start would, of those that can be seen without starting anything.
+func (cfg Config) Validate() error {
+	cfg.fillDefaults()
+	return cfg.check()
+}
 
 func (cfg *Config) check() error {
 	switch {

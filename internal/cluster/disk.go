@@ -50,12 +50,22 @@ func (file *nodeFile) checksum() uint32 {
 }
 
 // StoredShards returns the shard count of the cluster that a directory belongs to, or 0 if that
-// cannot be told. Start reports any error.
-func StoredShards(fsys vfs.FS, dir string) int {
-	if file, err := readNodeFile(fsys, dir); err == nil && file.Layout != nil {
-		return file.Layout.Shards
+// cannot be told. Start reports any error. If all nodes start together, this one is likely to lead the favoured shards.
+func StoredShards(fsys vfs.FS, dir string) (count int, favoured []int) {
+	file, err := readNodeFile(fsys, dir)
+	if err != nil || file.Layout == nil {
+		return 0, nil
 	}
-	return 0
+	for s, place := range file.Layout.Place[:file.Layout.Shards] {
+		var voters []uint64
+		for _, id := range place {
+			voters = append(voters, uint64(id))
+		}
+		if NodeID(replica.Favourite(uint16(s), voters)) == file.Node {
+			favoured = append(favoured, s)
+		}
+	}
+	return file.Layout.Shards, favoured
 }
 
 // readNodeFile returns the zero value if there is no file.

@@ -3,6 +3,7 @@
 package collections
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -62,4 +63,29 @@ func (f Filter) CheckOverlap(narrower Filter) error {
 		}
 	}
 	return nil
+}
+
+// Range is the paths from Lo up to but not including Hi, where "" is no limit.
+type Range struct{ Lo, Hi string }
+
+// Ranges returns, in order, where the paths of the collections are, from a path on.
+func (f Filter) Ranges(from string) (ranges []Range) {
+	if len(f) == 0 {
+		return []Range{{Lo: from}}
+	}
+	var all []Range
+	for _, pattern := range f {
+		prefix, wild := strings.CutSuffix(pattern, "*")
+		if !wild {
+			prefix += "/"
+		}
+		all = append(all, Range{prefix, prefix + "\xff"})
+	}
+	slices.SortFunc(all, func(a, b Range) int { return cmp.Compare(a.Lo, b.Lo) })
+	for _, r := range all {
+		if r.Lo = max(r.Lo, from); r.Lo < r.Hi {
+			ranges, from = append(ranges, r), r.Hi
+		}
+	}
+	return ranges
 }

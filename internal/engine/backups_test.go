@@ -104,7 +104,7 @@ func TestABackupThatFailsMidwaySaysWhy(t *testing.T) {
 		pass, err := w.node.local(0).Scrub()
 		return errors.Join(err, unless(pass.Whole != 0, "the first scrub has not ended"))
 	})
-	w.flip(".blob")
+	w.flip(ofPacks)
 	w.net.Close() // No host can mend it.
 	w.start()
 	ctx, cancel := context.WithCancelCause(t.Context())
@@ -119,7 +119,7 @@ func TestADamagedRepoThatCannotBeFetchedStopsNoBackup(t *testing.T) {
 	network.Hosts = []sim.HostGroup{{Count: 1}}
 	w := newWorld(t, network, quiet, func(c *Config) { c.Shards = 1 })
 	w.converge()
-	w.flip(".blob")
+	w.flip(ofPacks)
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "host-down", Host: "0", For: forGood}))
 	w.start(scrubbing)
 	var file bytes.Buffer
@@ -147,7 +147,7 @@ func TestASalvageOutlastsDamageThatNothingHasMarked(t *testing.T) {
 	disk := &nearlyFull{FS: vfs.Default}
 	w := newWorld(t, sized(27, 4, 2000), quiet, func(c *Config) { c.Shards = 1 })
 	w.converge()
-	w.flip(".blob")
+	w.flip(ofPacks)
 	disk.full.Store(true) // That too keeps the mark from being stored.
 	w.start(func(c *Config) { c.FS = disk })
 	var file bytes.Buffer

@@ -24,7 +24,7 @@ func TestChecksumsAloneFindAFlippedByte(t *testing.T) {
 		})
 		require.NoError(t, store.Shard(s).SaveChecksums(w.node.db, store.Checksums{Began: actor.At(time.Now().Add(-scrub.DefaultEvery))}))
 	}
-	w.flip(".blob")
+	w.flip(ofPacks)
 	w.start(func(c *Config) { c.ScrubEvery = 0 })
 	w.eventually(func() error { return unless(w.net.Stats().Exports > 8, "nothing has been fetched again") })
 	require.Empty(t, w.node.Stats().Scrub.Damage)

@@ -94,6 +94,9 @@ func checkApps(apps []app.Config) error {
 	apps = app.WithPrevious(apps)
 	for i, a := range apps {
 		twin := func(b app.Config) bool { return a.Name == b.Name && a.Version == b.Version }
+		if _, err := collections.Parse(a.Collections); err != nil {
+			return fmt.Errorf("the Collections of app %s: %w", a.Name, err)
+		}
 		switch err := checkName("app", a.Name); {
 		case err != nil:
 			return err

@@ -94,10 +94,11 @@ type follower struct {
 	options  feed.Options
 	held     holdings
 	replaced map[string]bool
+	times    map[string]timesByPath
 }
 
 func (w *world) follower(name string) *follower {
-	return &follower{w, feed.Options{Name: name, Spec: feed.Spec{Detail: changelog.Full}}, holdings{}, map[string]bool{}}
+	return &follower{w, feed.Options{Name: name, Spec: feed.Spec{Detail: changelog.Full}}, holdings{}, map[string]bool{}, map[string]timesByPath{}}
 }
 
 // readUntil connects with its cursor, reads until done says so, and acks.
@@ -120,9 +121,10 @@ func (f *follower) readUntil(done func() bool) error {
 			part, err := changelog.DecodePart(item.Data)
 			require.NoError(t, err)
 			if part.Kind == changelog.Replace && !inside {
-				f.replaced[part.DID], f.held[part.DID] = true, nil
+				f.replaced[part.DID], f.held[part.DID], f.times[part.DID] = true, nil, nil
 			}
 			f.held.apply(t, &part)
+			f.noteTimes(&part)
 			inside = item.More
 		}
 		if cursor := reader.Cursor(); cursor != nil {
@@ -131,6 +133,20 @@ func (f *follower) readUntil(done func() bool) error {
 		}
 	}
 	return nil
+}
+
+// noteTimes fails if an old record has another FirstSeen than it came with.
+func (f *follower) noteTimes(part *changelog.Part) {
+	if f.times[part.DID] == nil {
+		f.times[part.DID] = timesByPath{}
+	}
+	times := f.times[part.DID]
+	require.NoError(f.w.t, part.EachOp(func(op *atp.Op) {
+		require.True(f.w.t, op.Action == atp.Create || times[op.Path] == op.FirstSeen, "%s of %s/%s", op.Action, part.DID, op.Path)
+		if times[op.Path] = op.FirstSeen; op.Action == atp.Delete {
+			delete(times, op.Path)
+		}
+	}))
 }
 
 // has reports whether it holds these repos as their hosts do.
@@ -234,14 +250,11 @@ func TestADeletedPersonLeavesTheLogOnceTheLastConsumerHasAcked(t *testing.T) {
 		records = append(records, e.Record)
 	}
 	stored := func() (found bool) {
-		it, err := w.node.db.NewIter(nil)
-		require.NoError(t, err)
-		defer it.Close()
-		for it.First(); it.Valid() && !found; it.Next() {
+		w.eachRow(func(_, value []byte) {
 			for _, record := range records {
-				found = found || bytes.Contains(it.Value(), record)
+				found = found || bytes.Contains(value, record)
 			}
-		}
+		})
 		return found
 	}
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "delete", Repo: "0"}))

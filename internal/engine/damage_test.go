@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -22,10 +23,12 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/verify"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
+	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/sim"
 )
 
@@ -103,6 +106,8 @@ func (w *world) falsify(did, path string, record atp.Record) {
 	}
 	w.onDisk(did, func(v store.View) error {
 		s, err := v.State(did)
+		held, _ := v.Record(s.Copy, path, nil)
+		op.FirstSeen = held.FirstSeen
 		writes := v.Shard.NewWrites()
 		writes.PutOp(s.Copy, op)
 		batch := w.node.db.NewBatch()
@@ -124,11 +129,11 @@ func (w *world) flipAt(suffix string, eighths int) (name string) {
 	require.NoError(w.t, w.node.db.Compact(w.t.Context(), []byte{0}, []byte{0xff, 0xff, 0xff}, false))
 	files, err := filepath.Glob(filepath.Join(w.cfg.Dir, "data", "*"+suffix))
 	if require.NoError(w.t, err); suffix == ".blob" {
-		files = w.packFiles()
+		files = w.oldPackFiles()
 	} else if suffix == ofLayers {
 		files = w.layerTables()
-	} else if suffix == ofPages {
-		files = w.blobFiles(0x40, 0x80)
+	} else if suffix == ofPacks {
+		return w.flipPack(eighths)
 	}
 	require.NoError(w.t, w.node.Close())
 	var largest []byte
@@ -145,8 +150,32 @@ func (w *world) flipAt(suffix string, eighths int) (name string) {
 	return name
 }
 
-// These stand for suffixes, and pick the tables of stages and merged layers, or the blob files with the stages' pages.
-const ofLayers, ofPages = "layers", "pages"
+// flipPack counts only the bytes that rows name. A file may also have garbage, which nothing reads.
+func (w *world) flipPack(eighths int) (name string) {
+	refs, sizes, largest := map[bulk.File][]bulk.Ref{}, map[bulk.File]int{}, bulk.File(0)
+	it, err := w.node.db.NewIter(nil)
+	require.NoError(w.t, err)
+	for ok := it.First(); ok; ok = it.Next() {
+		stream, _ := bulk.StreamOf(it.Key())
+		if r, is := bulk.RefOf(it.Key(), it.Value()); is && stream.Kind == bulk.Packs {
+			refs[r.File] = append(refs[r.File], r)
+			if sizes[r.File] += int(r.Len); sizes[r.File] > sizes[largest] {
+				largest, name = r.File, filepath.Join(w.cfg.Dir, "data", fmt.Sprintf("%06d-%d%s", r.File, stream.Shard, ofPacks))
+			}
+		}
+	}
+	require.NoError(w.t, errors.Join(it.Close(), w.node.Close()))
+	inOrder := slices.SortedFunc(slices.Values(refs[largest]), func(a, b bulk.Ref) int { return cmp.Compare(a.Offset, b.Offset) })
+	left := sizes[largest] * eighths / 8
+	for ; left >= int(inOrder[0].Len); inOrder = inOrder[1:] {
+		left -= int(inOrder[0].Len)
+	}
+	flipInPlace(w.t, name, func(int) int { return int(inOrder[0].Offset) + left })
+	return name
+}
+
+// ofLayers stands for a suffix, and picks the tables of stages and merged layers.
+const ofLayers, ofPacks, ofPages = "layers", ".packs", ".stages"
 
 func (w *world) layerTables() (files []string) {
 	levels, err := w.node.db.SSTables(pebble.WithKeyRangeFilter([]byte{0x40}, []byte{0xc0}))
@@ -157,11 +186,9 @@ func (w *world) layerTables() (files []string) {
 	return files
 }
 
-// packFiles leaves out the blob files of stages, whose keys come after those of all shards.
-func (w *world) packFiles() []string { return w.blobFiles(0, 1) }
-
-func (w *world) blobFiles(from, to byte) (files []string) {
-	levels, err := w.node.db.SSTables(pebble.WithKeyRangeFilter([]byte{from}, []byte{to}))
+// oldPackFiles are the blob files with the packs of version 6. Those of stages have keys after those of all shards.
+func (w *world) oldPackFiles() (files []string) {
+	levels, err := w.node.db.SSTables(pebble.WithKeyRangeFilter([]byte{0}, []byte{1}))
 	require.NoError(w.t, err)
 	for _, table := range slices.Concat(levels...) {
 		for _, id := range table.GetBlobReferenceFiles() {
@@ -357,10 +384,17 @@ func TestALoneNodeRepairsWrongRowsFromTheHost(t *testing.T) {
 }
 
 func TestALoneNodeRepairsAFlippedByte(t *testing.T) {
-	w := newWorld(t, sized(23, 8, 1500), quiet)
+	for suffix, v := range map[string]int{ofPacks: version.Newest, ".blob": version.Sixth} {
+		t.Run(suffix, func(t *testing.T) {
+			repairsAFlippedByte(t, newWorld(t, sized(23, 8, 1500), quiet, atVersion(v)), suffix)
+		})
+	}
+}
+
+func repairsAFlippedByte(t *testing.T, w *world, suffix string) {
 	w.converge()
-	w.flip(".blob")
-	w.start()
+	w.flip(suffix)
+	w.start(atVersion(version.Newest))
 	for _, repo := range w.repos() {
 		w.eventually(func() error {
 			have, err := w.exported(repo.DID())
@@ -543,14 +577,23 @@ func TestAReplicaWithWrongRowsIsRebuiltFromItsPeers(t *testing.T) {
 }
 
 func TestAFlippedByteIsNeverServedByOneOfThree(t *testing.T) {
-	for _, suffix := range []string{".blob", ".sst", ofLayers} {
-		t.Run(suffix, func(t *testing.T) {
-			nodes := newWorld(t, sized(27, 8, 1000), quiet).trio()
+	for _, c := range []struct {
+		suffix  string
+		version int
+	}{{ofPacks, version.Newest}, {".sst", version.Newest}, {".sst", version.Sixth}, {ofLayers, version.Newest}} {
+		suffix := c.suffix
+		runHeavy(t, fmt.Sprint(suffix, " at version ", c.version), func(t *testing.T) {
+			nodes := newWorld(t, sized(27, 8, 1000), quiet, atVersion(c.version)).trio()
 			victim := nodes[2]
 			victim.sound()
 			exports := victim.net.Stats().Exports
 			victim.flip(suffix)
-			victim.start(scrubbing)
+			var emptied atomic.Bool
+			victim.start(scrubbing, func(c *Config) {
+				c.Logger = slog.New(slog.NewTextHandler(onLine{"has emptied its directory", func() { emptied.Store(true) }}, nil))
+			})
+			// The largest table may have the shards' small rows, which lie so close together here that a start needs any block.
+			require.True(t, suffix == ".sst" && c.version >= version.Seventh || !emptied.Load(), "one shard's damage has cost the whole disk")
 			victim.audit() // No read fails.
 			for _, repo := range victim.repos() {
 				have, err := victim.exported(repo.DID())
@@ -561,7 +604,7 @@ func TestAFlippedByteIsNeverServedByOneOfThree(t *testing.T) {
 				require.Equal(t, truth(t, repo, atp.Rev(repo.State().Rev)), have)
 			}
 			victim.eventually(func() error {
-				if stats := victim.node.Stats().Scrub; stats.Rebuilds == 0 || len(stats.Damage) > 0 {
+				if stats := victim.node.Stats().Scrub; stats.Rebuilds == 0 && !emptied.Load() || len(stats.Damage) > 0 {
 					return fmt.Errorf("not rebuilt: %+v", stats)
 				}
 				return nil
@@ -611,8 +654,8 @@ func TestTwoCopiesWithAFlippedByteEachAreRepairedFromTheHosts(t *testing.T) {
 	for _, node := range nodes {
 		node.sound()
 	}
-	nodes[0].flipAt(".blob", 2)
-	nodes[1].flipAt(".blob", 6)
+	nodes[0].flipAt(ofPacks, 2)
+	nodes[1].flipAt(ofPacks, 6)
 	for _, node := range nodes {
 		node.start(scrubbing)
 	}
@@ -651,7 +694,7 @@ func TestDamageThatASnapshotMeetsIsHealed(t *testing.T) {
 				})
 				node.awaitChecksums()
 			}
-			w.flip(".blob")
+			w.flip(ofPacks)
 			w.start(func(c *Config) {
 				c.Logger = slog.New(slog.NewTextHandler(forbidding{t, "could not be cut out"}, nil))
 			})

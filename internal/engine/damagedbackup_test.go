@@ -43,7 +43,7 @@ func TestABackupKeepsWhatCanBeReadOfADamagedRepo(t *testing.T) {
 	var first, answer, changes, merged, whole bytes.Buffer
 	require.NoError(t, w.node.Backups().Write(t.Context(), &first, nil))
 	bases := chain("first", &first)
-	w.flip(".blob")
+	w.flip(ofPacks)
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "host-down", Host: "0", For: forGood}))
 	w.start(scrubbing)
 	w.eventually(func() error { return unless(w.storedState(did).Damaged, "the damage has not been found") })

@@ -23,7 +23,7 @@ func TestAListingGoesPastADamagedRepoAndSaysSo(t *testing.T) {
 	w.eventually(w.hasSavedListing)
 	all, _, err := w.node.ListReposByCollection(t.Context(), likes, "", 100)
 	require.NoError(t, err)
-	w.flip(".blob")
+	w.flip(ofPacks)
 	require.NoError(t, w.net.Inject(sim.Fault{Kind: "host-down", Host: "0", For: forGood}))
 	w.start(scrubbing)
 	w.eventually(func() error { return w.node.Backups().Write(t.Context(), io.Discard, nil) }) // By then all damage is marked.

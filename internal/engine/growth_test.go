@@ -52,7 +52,7 @@ func (n *oddNet) requireRefused(rkeys ...string) {
 	}
 	listed, err := n.node.ListRecords(t.Context(), did, noteCollection, "", 100, false)
 	require.NoError(t, err)
-	require.Equal(t, want, listed)
+	require.Equal(t, want, undated(listed))
 	require.Equal(t, cids, n.indexed(did))
 
 	held, refused, odd := holdings{}, map[string]bool{}, map[string]atp.OddCID{}

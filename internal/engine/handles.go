@@ -6,9 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/handles"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -37,6 +40,7 @@ func (n *Node) ShareHandles(c *handles.Checker) {
 		})
 		return did, err
 	})
+	n.askManyHandles(c)
 	var standIns sync.Map // by shard, unless its leader answered last
 	c.Ask = func(ctx context.Context, q handles.Question) (string, error) {
 		s, patience := n.ShardOf(q.Handle), ownerPatience
@@ -58,5 +62,35 @@ func (n *Node) ShareHandles(c *handles.Checker) {
 		standIns.CompareAndDelete(s, last)
 		next, _ := standIns.LoadOrStore(s, standIn{make(chan struct{}), time.Now().Add(standInFor)})
 		return c.Answer(ctx, q, next.(standIn).lead)
+	}
+}
+
+// askManyHandles sends each node one message for all the handles that it owns.
+func (n *Node) askManyHandles(c *handles.Checker) {
+	calls := n.cluster.Calls()
+	ask := rpc.Register(calls, "handles.askMany", rpc.Leader, func(ctx context.Context, s int, questions []handles.Question) (dids []rpc.Outcome[string], err error) {
+		err = n.withLeader(ctx, s, func(ctx context.Context, l *shard.Leader) error {
+			dids = nil
+			for _, r := range c.AnswerMany(ctx, questions, l.Context().Done()) {
+				dids = append(dids, rpc.OutcomeOf(calls, r.Value, r.Err))
+			}
+			return ctx.Err()
+		})
+		return dids, err
+	})
+	c.AskMany = func(ctx context.Context, questions []handles.Question) map[string]query.Result[string] {
+		if n.cluster.ActiveVersion() < version.Seventh {
+			return nil
+		}
+		asked := cluster.ByShard(n.cluster, questions, func(q handles.Question) string { return q.Handle })
+		answers, _ := ask.CallAvailable(ctx, asked, ownerPoll) // Ask gets the rest.
+		results := map[string]query.Result[string]{}
+		for s, dids := range answers {
+			for i, outcome := range dids {
+				did, err := outcome.Open(calls)
+				results[asked[s][i].Handle] = query.Result[string]{Value: did, Err: err}
+			}
+		}
+		return results
 	}
 }

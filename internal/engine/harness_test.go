@@ -31,7 +31,7 @@ func ledger(_ context.Context, c *app.Change, b *app.Batch) error {
 	for op := range c.Ops {
 		key := []byte(op.Path)
 		if op.Old != nil {
-			if atp.SumCID(atp.CodecCBOR, op.Old) != op.Prev && !op.Old.StandsFor(op.Prev) || string(b.Get(key)) != string(op.Prev[:]) {
+			if atp.SumCID(atp.CodecCBOR, op.Old) != op.Prev && !op.Old.StandsFor(op.Prev) || string(b.Get(key)) != string(op.FirstSeen.Append(op.Prev[:])) {
 				b.Add([]byte("broken"), 1)
 			}
 			b.Add([]byte(op.Collection()), -1)
@@ -40,7 +40,7 @@ func ledger(_ context.Context, c *app.Change, b *app.Batch) error {
 		}
 		if op.Record != nil {
 			b.Add([]byte(op.Collection()), 1)
-			b.Put(key, op.CID[:])
+			b.Put(key, op.FirstSeen.Append(op.CID[:]))
 			b.Index([]byte(c.DID+" "+op.Path), op.CID[:])
 		}
 	}

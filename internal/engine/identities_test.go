@@ -2,7 +2,9 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,4 +57,39 @@ func TestIdentitiesFollowRotationsMigrationsAndRestarts(t *testing.T) {
 		return nil
 	})
 	require.Equal(t, after, agree())
+}
+
+func TestLookupsGoToOtherReplicasWhileANodeReadsItsIdentities(t *testing.T) {
+	w := newWorld(t, sim.Config{Seed: 72, Repos: sim.ReposConfig{Count: 4, MaxRecords: 2}, Hosts: []sim.HostGroup{{Count: 1}}})
+	w.trio()
+	w.converge()
+	did := w.repos()[0].DID()
+	dids, cache := slices.Repeat([]string{did}, 100), w.node.identitiesOf(w.node.cluster.ShardOf(did))
+	cache.SetSize(0)
+	cache.ExpectLoad()
+	began, answered := time.Now(), 0
+	w.eventually(func() error {
+		for range 5 {
+			ids, err := w.node.Identities(t.Context(), dids)
+			if err != nil || ids[99].DID != did {
+				return fmt.Errorf("have %d identities: %w", len(ids), err)
+			}
+			answered++
+		}
+		if own := 2 + time.Since(began).Seconds(); float64(answered) <= own { // Its own store takes one such request a second.
+			return fmt.Errorf("%d requests are answered, and the node alone could answer %.0f", answered, own)
+		}
+		return nil
+	})
+}
+
+func TestTheIdentitiesOfLedShardsAreReadFirstAndThenTheFavoured(t *testing.T) {
+	q := &identityQueue{shards: []int{0, 1, 2, 3}, favoured: []int{1}, leads: func(s int) bool { return s == 3 }}
+	for i, want := range []int{3, 1, 0, 2} {
+		require.Equal(t, i < 2, q.holdsUrgent())
+		s, _ := q.next()
+		require.Equal(t, want, s)
+	}
+	_, more := q.next()
+	require.False(t, more)
 }

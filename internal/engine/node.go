@@ -196,8 +196,8 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 	if err := errors.Join(env.TempFS.RemoveAll(env.TempDir), env.TempFS.MkdirAll(env.TempDir, 0o700)); err != nil {
 		return nil, err
 	}
-	stored := cluster.StoredShards(disk, cfg.Dir)
-	if n.loadIdentities(stored); stored == 0 {
+	stored, favoured := cluster.StoredShards(disk, cfg.Dir)
+	if n.loadIdentities(stored, favoured); stored == 0 {
 		if err := n.settings.NoteFirstStart(); err != nil {
 			return nil, err
 		}
@@ -210,7 +210,7 @@ func start(ctx context.Context, cfg Config, disk *replica.PatientFS) (_ *Node, e
 		return nil, err
 	}
 	if env.Shards = n.cluster.Shards(); stored == 0 {
-		n.loadIdentities(env.Shards)
+		n.loadIdentities(env.Shards, nil)
 	}
 	if err := n.cluster.Replicas().AwaitReplay(ctx); err != nil {
 		return nil, err
@@ -279,6 +279,7 @@ func (n *Node) wire() {
 	member.ReadWhole, member.Waits, member.Backlog = n.readWhole, n.work.waits, n.work.backlog
 	n.merger, member.Strain = n.newMerger(), n.mergeStrain
 	member.Borrowed = func() uint64 { return n.brake.Borrowed() + n.merger.Borrowed() }
+	member.Derived = func() int64 { return n.merger.Status().IndexBytes }
 	n.cluster = cluster.New(member)
 	env.ActiveVersion = n.cluster.ActiveVersion
 	n.backups = backup.Register(n.cluster, backupLeaders{n}, cfg.appsAt(version.Newest), cfg.Backups, &env.Wall, cfg.Logger)

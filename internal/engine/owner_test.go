@@ -251,10 +251,10 @@ func TestAFoldKeepsTheRowsThatAreRewrittenUnderIt(t *testing.T) {
 	w.awaitRepo(o.DID, func(info query.RepoInfo) bool { return info.Rev == o.Head().Rev || w.node.Stats().Parks > 0 })
 	require.Zero(t, w.node.Stats().Parks)
 	require.Positive(t, w.node.Stats().Scrub.Folds)
-	require.Equal(t, o.Entries(), w.entries(o.DID))
+	require.Equal(t, o.Entries(), undated(w.entries(o.DID)))
 }
 
-// unreadable restarts the node with blob files that give errors until mend is called. change comes in between.
+// unreadable restarts the node with files of packs that give errors until mend is called. change comes in between.
 func unreadable(t *testing.T, change func(o *owner, paths []string)) (o *owner, w *world, mend func()) {
 	var failing atomic.Bool
 	var paths []string
@@ -267,7 +267,7 @@ func unreadable(t *testing.T, change func(o *owner, paths []string)) (o *owner, 
 	change(o, paths)
 	w.start(func(c *Config) {
 		c.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") {
+			if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ofPacks) {
 				return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
 			}
 			return nil

@@ -20,7 +20,7 @@ func (n *Node) wireScrub() {
 		return l.MarkDamaged(ctx, m.DID, m.Copy, m.Why)
 	})
 	n.scrub = scrub.New(n.ctx, scrub.Config{
-		Cluster: n.cluster, DB: n.db, FS: n.cfg.FS, Cache: n.cache, Eraser: &n.eraser,
+		Cluster: n.cluster, DB: n.db, FS: n.cfg.FS, Cache: n.cache, Eraser: &n.eraser, Index: n.index,
 		Reports: n.damage, Logger: n.cfg.Logger, Every: n.cfg.ScrubEvery, Yield: n.yield, Date: n.env.Wall.Agreed,
 		MarkDamaged: func(ctx context.Context, s int, m scrub.Mark) error {
 			_, err := mark.Call(ctx, s, m)

@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/sim"
@@ -38,16 +39,22 @@ func hoarder(_ context.Context, c *app.Change, b *app.Batch) error {
 }
 
 // stored reports whether any live row of the node's store holds text. A backup is a copy of those rows.
-func (w *world) stored(text string) bool {
+func (w *world) stored(text string) (found bool) {
+	w.eachRow(func(_, value []byte) { found = found || bytes.Contains(value, []byte(text)) })
+	return found
+}
+
+func (w *world) eachRow(fn func(k, value []byte)) {
+	values := bulk.NewReader(w.node.db)
+	defer values.Close()
 	it, err := w.node.db.NewIter(nil)
 	require.NoError(w.t, err)
 	defer it.Close()
 	for ok := it.First(); ok; ok = it.Next() {
-		if bytes.Contains(it.Value(), []byte(text)) {
-			return true
-		}
+		value, err := values.At(it)
+		require.NoError(w.t, err)
+		fn(it.Key(), value)
 	}
-	return false
 }
 
 func TestAPurgedPersonIsNeitherServedNorKept(t *testing.T) {

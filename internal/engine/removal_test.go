@@ -39,7 +39,7 @@ func TestARemovalDoesNotGiveUpTheOnlySoundCopy(t *testing.T) {
 			w.net.Close() // No host can mend anything.
 			for _, node := range nodes[:size-1] {
 				node.awaitFirstScrub()
-				node.flip(".blob")
+				node.flip(ofPacks)
 				node.start()
 				w.awaitBalance()
 			}

@@ -83,12 +83,12 @@ func TestAMemberHealsWhicheverFileIsDamaged(t *testing.T) {
 	}{
 		"a table's metadata":   {"data/*.sst", flipMetadata},
 		"a missing table":      {"data/*.sst", os.Remove},
-		"a missing blob file":  {"data/*.blob", os.Remove},
+		"missing packs":        {"data/*.packs", os.Remove},
 		"the manifest":         {"data/MANIFEST-*", flipMiddle},
 		"the layout's version": {"cluster.json", replaceLast(`"version":`, `"version":9`)},
 		"a peer's address":     {"cluster.json", replaceLast(`127.0.0.1:`, `127.0.0.1;`)},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runHeavy(t, name, func(t *testing.T) {
 			nodes := newWorld(t, sized(33, 8, 1000), quiet).trio()
 			victim := nodes[0] // Its --join names only itself.
 			victim.sound()
@@ -145,13 +145,13 @@ func TestADamagedMemberThatIsNeededKeepsItsFiles(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(victim.cfg.Dir, "start-over.json"))
 }
 
-// The blob files hold an app's rows too, which no host can give back.
+// The bulk files hold an app's rows too, which no host can give back.
 func TestALoneNodeReportsWhatElseADamagedFileHeld(t *testing.T) {
 	w := newWorld(t, sized(35, 8, 1000), quiet)
 	w.sound()
 	w.awaitChecksums()
 	require.NoError(t, w.node.Close())
-	for _, file := range w.dataFiles("data/*.blob") {
+	for _, file := range slices.Concat(w.dataFiles("data/*.packs"), w.dataFiles("data/*.stages")) {
 		require.NoError(t, os.Remove(file))
 	}
 	w.start()

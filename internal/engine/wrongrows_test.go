@@ -21,16 +21,13 @@ import (
 
 // replaceInStore changes some bytes wherever a value has them, under sound checksums.
 func (w *world) replaceInStore(right, wrong []byte) {
-	it, err := w.node.db.NewIter(nil)
-	require.NoError(w.t, err)
 	found := false
-	for ok := it.First(); ok; ok = it.Next() {
-		if bytes.Contains(it.Value(), right) {
+	w.eachRow(func(k, value []byte) {
+		if bytes.Contains(value, right) {
 			found = true
-			require.NoError(w.t, w.node.db.Set(it.Key(), bytes.ReplaceAll(it.Value(), right, wrong), pebble.NoSync))
+			require.NoError(w.t, w.node.db.Set(k, bytes.ReplaceAll(value, right, wrong), pebble.NoSync))
 		}
-	}
-	require.NoError(w.t, it.Close())
+	})
 	require.NoError(w.t, w.node.db.Flush())
 	require.True(w.t, found)
 }
@@ -66,6 +63,17 @@ func TestAReplicaWithAWrongAppRowIsRebuilt(t *testing.T) {
 	page, err := w.node.Reader("ledger").Scan(t.Context(), query.Range{Prefix: []byte("k"), Limit: 1})
 	require.NoError(t, err)
 	require.Equal(t, right, page[0].Value)
+}
+
+func TestANewNodesFirstComparisonWaitsForAPeriod(t *testing.T) {
+	w := newWorld(t, small(8, 2), quiet, oneShard)
+	w.converge()
+	for _, n := range w.trio() {
+		n.eventually(func() error {
+			p, err := store.View{Reader: n.node.db}.Comparison()
+			return unless(err == nil && p.Began != 0 && p.Took == 0 && p.From == nil, "it has come to %+v: %v", p, err)
+		})
+	}
 }
 
 func TestReplicasThatAreWrittenToDoNotSeemToDiffer(t *testing.T) {

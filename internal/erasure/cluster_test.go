@@ -200,11 +200,11 @@ func TestNoFileOfAnyNodeHoldsAnErasedPerson(t *testing.T) {
 	crashing.start()
 	awaitErased(t, first, nodes, did, texts[0])
 
-	// That has put everyone else into tables and blob files, so the search is shown to see into those.
+	// That has put everyone else into the store's files, so the search is shown to see into those.
 	first.awaitBalance()
 	did = net.Repo(1).DID()
 	require.Error(t, absent.Stop(syscall.SIGKILL))
-	require.Empty(t, readDisk(t, absent.dir).only(".sst", ".blob").lacks(texts[1]))
+	require.Empty(t, readDisk(t, absent.dir).only(".sst", ".blob", ".packs").lacks(texts[1]))
 	out := first.command("erase", did)
 	require.Contains(t, out, "the last byte has left")
 	require.Contains(t, out, fmt.Sprintf("Node %s is down", absent.name))

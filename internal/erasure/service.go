@@ -8,6 +8,7 @@
 //  1. Its replica of the shard merges its layers, and its index its runs, which drops the apps' rows.
 //  2. All tables and blob files are written anew. Blob files mix shards, so no less would do.
 //  3. The store's manifest and the Raft log's files are replaced.
+//  4. Each file of packs or stages that has a dead byte is written anew. The log's entries named those files until now.
 //
 // It then records the counts that it began with. A node that was stopped or away needs no more than that record.
 package erasure
@@ -22,6 +23,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster"
@@ -65,6 +67,9 @@ type Service struct {
 
 	mu     sync.Mutex
 	caches []Cache
+
+	shredding sync.Mutex
+	shredded  <-chan struct{} // of the last request
 }
 
 // New registers the service's calls, so the cluster must not have started.
@@ -113,6 +118,12 @@ func (s *Service) Stuck() string {
 func (s *Service) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { s.watch(ctx) })
+	seldom := rate.Sometimes{Interval: time.Minute}
+	wg.Go(func() {
+		s.cfg.Eraser.Collect(ctx, s.cfg.DB, func(err error) {
+			seldom.Do(func() { s.cfg.Logger.Warn("could not free some of the data files", "err", err) })
+		})
+	})
 	s.makePasses(ctx)
 	wg.Wait()
 }
@@ -124,6 +135,9 @@ func (s *Service) makePasses(ctx context.Context) {
 	for rest := time.Duration(0); pause(ctx, rest, s.passDue) && s.cfg.Yield() == nil; {
 		began := time.Now()
 		worked, err := s.cfg.Eraser.Step(ctx, s.cfg.DB, actor.At(began), every)
+		if s.cfg.Eraser.WaitsForLog() { // A quiet node's log may never be trimmed by itself.
+			s.shredLog(passPatience, false)
+		}
 		s.cramped.Store(errors.Is(err, pebbledb.ErrNoRoom))
 		if rest = scrub.Rest * time.Since(began); !worked || err != nil {
 			rest = min(every, time.Minute)

@@ -24,7 +24,11 @@ const (
 	// retryAfter is the rest after a wipe that has failed.
 	retryAfter = 10 * time.Second
 
-	notBegun = "its turn"
+	// passPatience is how long the log keeps entries for absent replicas while a pass with no erasure waits for their files.
+	passPatience = 12 * time.Hour
+
+	notBegun  = "its turn"
+	rewriting = "its data files to be written anew"
 )
 
 // The store's files are new and the Raft log's are not: the next start must go on, and report nothing as done before.
@@ -156,25 +160,52 @@ func (s *Service) dropAppRows(ctx context.Context, w *pebbledb.Wipes, e erasure)
 func (s *Service) finish(ctx context.Context) error {
 	db := s.cfg.DB
 	w := pebbledb.ReadWipes(db)
-	s.waitingFor.Store("its data files to be written anew")
+	s.waitingFor.Store(rewriting)
 	if err := s.cfg.Eraser.AwaitPass(ctx, db, w, s.recallDownloads); ctx.Err() != nil {
 		return ctx.Err()
 	} else if err != nil {
 		return errors.Join(err, w.SaveDone(db))
 	}
 	midway.Hit()
-	shredded := s.cfg.Cluster.Replicas().ShredLog(time.Now().Add(s.cfg.Patience))
+	shredded := s.shredLog(s.cfg.Patience, true)
 	s.waitingFor.Store("its store's manifest to be replaced")
 	if err := s.cfg.Eraser.RenewManifest(ctx, db); err != nil {
 		return err
 	}
-	s.waitingFor.Store("its Raft log, which a node that is down or being rebuilt may need")
-	select {
-	case <-shredded:
-	case <-ctx.Done():
-		return ctx.Err()
+	for {
+		s.waitingFor.Store("its Raft log, which a node that is down or being rebuilt may need")
+		select {
+		case <-shredded:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		s.waitingFor.Store(rewriting)
+		if done, err := s.cfg.Eraser.AwaitFiles(ctx, db, s.passDue.Raise, s.recallDownloads); ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			return errors.Join(err, w.SaveDone(db))
+		} else if done {
+			break
+		}
+		// An entry that was on its way names one of the old files.
+		shredded = s.shredLog(s.cfg.Patience, true)
 	}
 	maps.Copy(w.Done, w.Doing)
 	s.cfg.Logger.Info("the erased accounts have left this node's disk")
 	return w.SaveDone(db)
+}
+
+// shredLog has the Raft log's files replaced, and closes the channel then. Unless afresh is set, one that is under way will do.
+func (s *Service) shredLog(patience time.Duration, afresh bool) <-chan struct{} {
+	s.shredding.Lock()
+	defer s.shredding.Unlock()
+	select {
+	case <-s.shredded:
+	default:
+		if s.shredded != nil && !afresh {
+			return s.shredded
+		}
+	}
+	s.shredded = s.cfg.Cluster.Replicas().ShredLog(time.Now().Add(patience))
+	return s.shredded
 }

@@ -21,6 +21,8 @@ const (
 	Path = "/v1/export/"
 	// Version changes with the encoding of frames or of their items.
 	Version = 3
+	// FirstSeenQuery is the parameter with which a client says that it can read items that have a FirstSeen. Older nodes ignore it.
+	FirstSeenQuery = "first_seen"
 	// Heartbeat is a node's longest silence.
 	Heartbeat = time.Second
 	// maxReaders bounds the pages in hand.
@@ -40,7 +42,7 @@ type Request struct {
 //
 // A reader sends a large repo's pages one after another, which keeps one core busy. No page
 // of an export depends on the one before, so several readers divide the shards.
-func Send(sub *feed.Subscription, scope feed.Scope, write func([]byte) error) error {
+func Send(sub *feed.Subscription, scope feed.Scope, firstSeen bool, write func([]byte) error) error {
 	var writing sync.Mutex
 	var failure error
 	send := func(f *Frame) error {
@@ -63,7 +65,7 @@ func Send(sub *feed.Subscription, scope feed.Scope, write func([]byte) error) er
 		for shard := first; shard < scope.Shards; shard += count {
 			shards = append(shards, shard)
 		}
-		readers.Go(func() error { return read(sub, shards, send, cursor) })
+		readers.Go(func() error { return read(sub, shards, firstSeen, send, cursor) })
 	}
 	if err := readers.Wait(); err != nil {
 		return send(newFrame(kindError, err.Error()))
@@ -72,8 +74,8 @@ func Send(sub *feed.Subscription, scope feed.Scope, write func([]byte) error) er
 }
 
 // read sends the frames of some shards, and then sets their places in the cursor.
-func read(sub *feed.Subscription, shards []int, send func(*Frame) error, cursor feed.Cursor) (err error) {
-	reader := feed.Read(sub, func(_ int, items []changelog.Item) (*Frame, error) { return itemsFrame(items), nil }, shards...)
+func read(sub *feed.Subscription, shards []int, firstSeen bool, send func(*Frame) error, cursor feed.Cursor) (err error) {
+	reader := feed.Read(sub, func(_ int, items []changelog.Item) (*Frame, error) { return itemsFrame(items, firstSeen) }, shards...)
 	heartbeat := time.NewTicker(Heartbeat)
 	defer heartbeat.Stop()
 	for open := ""; err == nil; {

@@ -44,16 +44,21 @@ func newFrame(kind byte, text string) *Frame {
 	return f
 }
 
-func itemsFrame(items []changelog.Item) *Frame {
-	f := newFrame(kindItems, "")
+func itemsFrame(items []changelog.Item, firstSeen bool) (f *Frame, err error) {
+	f = newFrame(kindItems, "")
 	for _, item := range items {
 		kind := kindLastPart
 		if item.More {
 			kind = kindPart
 		}
+		if !firstSeen {
+			if item.Data, err = changelog.WithoutFirstSeen(item.Data); err != nil {
+				return nil, err
+			}
+		}
 		f.data = append(binary.BigEndian.AppendUint32(append(f.data, kind), uint32(len(item.Data))), item.Data...)
 	}
-	return f
+	return f, nil
 }
 
 // sealed returns the frame's bytes, with their length.

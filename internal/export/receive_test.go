@@ -29,7 +29,9 @@ func TestReadingGoesOnWhileALargeRepoIsPassedOn(t *testing.T) {
 	var stream bytes.Buffer
 	var sent, taken []string
 	for _, item := range page.Items {
-		stream.Write(itemsFrame([]changelog.Item{item}).sealed())
+		frame, err := itemsFrame([]changelog.Item{item}, true)
+		require.NoError(t, err)
+		stream.Write(frame.sealed())
 		sent = append(sent, string(item.Data))
 	}
 	stream.Write(newFrame(kindCursor, "end").sealed())

@@ -50,6 +50,9 @@ func appendOpJSON(dst []byte, op *atp.Op) []byte {
 	dst = AppendString(append(dst, `","path":`...), op.Path)
 	dst = appendCID(dst, `,"cid":"`, &op.CID, op.Odd)
 	dst = appendCID(dst, `,"prev":"`, &op.Prev, op.OddPrev)
+	if op.FirstSeen != 0 {
+		dst = strconv.AppendUint(append(dst, `,"first_seen_us":`...), uint64(op.FirstSeen), 10)
+	}
 	dst = AppendRecord(dst, `,"record`, op.Record)
 	dst = AppendRecord(AppendRefused(dst, op), `,"old`, op.Old)
 	return append(dst, '}')

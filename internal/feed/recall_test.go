@@ -2,6 +2,8 @@ package feed
 
 import (
 	"math"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -161,15 +163,42 @@ func TestOthersErasuresTakeNothingFromALargeChange(t *testing.T) {
 	require.Len(t, node.of(did).Records(did), ops)
 }
 
-// LargeRepos is for the test of the export, whose package imports this one. erase takes a repo out of the log.
+func TestAnErasureTakesAllThePagesOfALargeChangeThatWereReadAhead(t *testing.T) {
+	t.Parallel()
+	node := newMemNode(t, 1)
+	s := &stalled{t: t, node: node, gone: node.load(1, 30_000)[0], service: NewService(node)}
+	sub, err := s.service.Open(t.Context(), Options{Name: "c", Spec: Spec{Detail: changelog.Full}})
+	require.NoError(t, err)
+	defer sub.Close()
+	var rendered atomic.Int32
+	s.tail, s.reader = &sub.shared.tails[0], Read(sub, func(shard int, items []changelog.Item) ([]changelog.Item, error) {
+		rendered.Add(1)
+		return passOn(shard, items)
+	})
+	chunk, _, err := s.reader.Next(time.After(testenv.Patience))
+	require.NoError(t, err)
+	require.True(t, chunk.More)
+	s.await(func() bool { return len(s.tail.held) == 1 && rendered.Load() == 1+partsAhead })
+
+	s.erase()
+	s.finishErasure()
+	require.Eventually(t, func() bool { return s.service.HoldsErased(0, 1) == "" }, testenv.Patience, time.Millisecond)
+	_, _, err = s.reader.Next(time.After(testenv.Patience))
+	require.ErrorIs(t, err, changelog.ErrInterrupted)
+}
+
+// LargeRepos is for the test of the export, whose package imports this one. erase takes a repo out of the log, and waits for the feed as an erasure does.
 func LargeRepos(t *testing.T, shards, repos int) (_ *Service, records map[string]int, erase func(did string)) {
 	node, records := newMemNode(t, shards), map[string]int{}
 	for _, did := range node.load(repos, 5000) {
 		records[did] = len(node.of(did).Records(did))
 	}
-	return NewService(node), records, func(did string) {
+	service := NewService(node)
+	return service, records, func(did string) {
 		s := &stalled{t: t, node: &memNode{shards: []*changelogtest.Shard{node.of(did)}}, gone: did}
 		s.erase()
 		s.finishErasure()
+		shard := slices.Index(node.shards, node.of(did))
+		require.Eventually(t, func() bool { return service.HoldsErased(shard, 1) == "" }, testenv.Patience, time.Millisecond)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,9 @@ const (
 	// turns is how many full pages the shards may have in hand, or so many more small ones. A shard whose replica takes longer than turnPatience makes way.
 	turns        = 4
 	turnPatience = 250 * time.Millisecond
+	// partsAhead is how many pages of a large change are rendered side by side, since all shards wait for it.
+	// Whatever recalls one of the later pages recalls the first too, or is found when its own turn comes.
+	partsAhead = 4
 	// rereadAfter spaces the readings of a page that is recalled, since its replica may be behind the tail.
 	rereadAfter = 10 * time.Millisecond
 
@@ -89,6 +93,13 @@ func (l *shardFeed) makeDue() {
 	l.wake.Raise()
 }
 
+// pageInHand has been read, and not yet taken by the reader.
+type pageInHand[T any] struct {
+	*heldPage
+	asked changelog.Request
+	chunk Chunk[T]
+}
+
 // readPages takes a shard feed from its replica's pages until it is at the end of the log.
 func (r *Reader[T]) readPages(l *shardFeed) error {
 	select {
@@ -96,15 +107,20 @@ func (r *Reader[T]) readPages(l *shardFeed) error {
 	case <-r.sub.ctx.Done():
 		return nil
 	}
+	watched := &r.sub.shared.tails[l.shard]
+	var inHand []pageInHand[T]
 	for out := r.starts; ; {
-		l.req.MaxBytes = min(max(4*l.lastBytes, leastPageBytes), pageBytes)
-		asked, watched := l.req, &r.sub.shared.tails[l.shard]
-		held := &heldPage{checked: watched.head(), recalled: make(chan struct{})}
-		c, err := r.readPage(l, held)
-		if err != nil {
-			return err
+		for len(inHand) == 0 || out == r.rest && r.mayReadAhead(inHand) {
+			l.req.MaxBytes = min(max(4*l.lastBytes, leastPageBytes), pageBytes)
+			p := pageInHand[T]{asked: l.req, heldPage: &heldPage{checked: watched.head(), recalled: make(chan struct{})}}
+			var err error
+			if p.chunk, err = r.readPage(l, p.heldPage, len(inHand) > 0); err != nil {
+				return err
+			}
+			inHand = append(inHand, p)
 		}
-		taken := watched.holding(held, func() bool {
+		held, c := inHand[0], inHand[0].chunk
+		taken := watched.holding(held.heldPage, func() bool {
 			select {
 			case out <- c:
 				return true
@@ -114,13 +130,15 @@ func (r *Reader[T]) readPages(l *shardFeed) error {
 			return false
 		})
 		if out == r.starts {
-			r.turns.release(asked.MaxBytes)
+			r.turns.release(held.asked.MaxBytes)
 		}
-		switch {
+		switch inHand = slices.Delete(inHand, 0, 1); {
 		case !taken:
-			r.sub.charge(-c.cost)
-			asked.Seen = max(l.req.Seen, watched.head())
-			if l.req = asked; !syncx.Sleep(r.sub.ctx, rereadAfter) {
+			for _, p := range append(inHand, held) {
+				r.sub.charge(-p.chunk.cost)
+			}
+			inHand, held.asked.Seen = nil, max(l.req.Seen, watched.head())
+			if l.req = held.asked; !syncx.Sleep(r.sub.ctx, rereadAfter) {
 				return nil
 			}
 		case c.More:
@@ -133,8 +151,20 @@ func (r *Reader[T]) readPages(l *shardFeed) error {
 	}
 }
 
+// mayReadAhead reports whether a change goes on after some of its pages, and memory is ample for the next.
+// No page waits behind an empty one, which nothing would recall.
+func (r *Reader[T]) mayReadAhead(inHand []pageInHand[T]) bool {
+	last := inHand[len(inHand)-1]
+	if len(inHand) == partsAhead || !last.chunk.More || len(last.dids) == 0 || !r.sub.reserveIfAmple(memoryPerByte*pageBytes) {
+		return false
+	}
+	r.sub.charge(-memoryPerByte * pageBytes)
+	return true
+}
+
 // readPage returns with a turn held, unless it carries a change on. It notes in held what the page has.
-func (r *Reader[T]) readPage(l *shardFeed, held *heldPage) (c Chunk[T], err error) {
+// One that is read ahead does not wait for memory, which the pages before it may be holding.
+func (r *Reader[T]) readPage(l *shardFeed, held *heldPage, ahead bool) (c Chunk[T], err error) {
 	ctx, turn := r.sub.ctx, l.req.MaxBytes
 	keptTurn := func() bool { return true }
 	if l.req.Path == "" {
@@ -163,7 +193,9 @@ func (r *Reader[T]) readPage(l *shardFeed, held *heldPage) (c Chunk[T], err erro
 	}
 	l.lastBytes, l.grantBytes = max(size, l.lastBytes/2), l.grantBytes+size
 	// Most pages of a filtered reader are empty, so memory is asked for only now, before rendering.
-	if c.cost = memoryPerByte * int64(size); size > 0 {
+	if c.cost = memoryPerByte * int64(size); ahead {
+		r.sub.charge(c.cost)
+	} else if size > 0 {
 		if err := r.sub.reserve(ctx, c.cost); err != nil {
 			return c, err
 		}

@@ -21,7 +21,7 @@ func TestAnExportOutlastsTheErasureOfTheRepoThatItIsReading(t *testing.T) {
 	defer sub.Close()
 	var sent bytes.Buffer
 	gone := ""
-	require.NoError(t, export.Send(sub, service.Scope("c", feed.Part{}), func(frame []byte) error {
+	require.NoError(t, export.Send(sub, service.Scope("c", feed.Part{}), true, func(frame []byte) error {
 		for did := range want {
 			if gone == "" && bytes.Contains(frame, []byte(did)) {
 				gone = did

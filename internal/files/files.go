@@ -33,7 +33,7 @@ var limit = min(allowed, plenty)
 
 // The shares.
 var (
-	Store   = limit/4 + (allowed - limit) // the data store's tables
+	Store   = limit/4 + (allowed - limit) // the data store's tables and bulk files
 	Hosts   = limit * 11 / 32             // sockets to hosts and the directory, busy or idle
 	Handles = limit / 32                  // sockets for checking handles
 	Spool   = limit / 8                   // exports that are too large for memory

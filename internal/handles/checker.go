@@ -21,6 +21,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/hosts/client/guard"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/query"
 )
 
 // None stands for the handle of an account that has no verified one.
@@ -60,6 +61,8 @@ type Config struct {
 type Checker struct {
 	// Ask takes a question to the checker that owns the handle, by default this one. Set it before any use.
 	Ask func(context.Context, Question) (did string, err error)
+	// AskMany, if set, takes many questions at once. It has no result for those that are left to Ask.
+	AskMany func(context.Context, []Question) map[string]query.Result[string]
 
 	cfg     Config
 	ctx     context.Context
@@ -201,19 +204,33 @@ func (c *Checker) Answer(ctx context.Context, q Question, lead <-chan struct{}) 
 	if err := ctx.Err(); err != nil {
 		return "", err
 	}
+	return c.answerTo(q, lead).await(ctx)
+}
+
+// answerTo starts a lookup if need be. It returns nil if the budget is used up.
+func (c *Checker) answerTo(q Question, lead <-chan struct{}) *answer {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	a, found := c.answers.Get(keyOf(q.Handle))
 	if !found || a.lead != lead || !a.at.IsZero() && time.Since(a.at) >= c.lasts(q.verifiedBy(a.did)) {
-		a = c.startLocked(q.Handle, q.Asker, lead)
+		return c.startLocked(q.Handle, q.Asker, lead)
 	}
-	c.mu.Unlock()
+	return a
+}
+
+// await gives an answer that is ready even if ctx has ended.
+func (a *answer) await(ctx context.Context) (string, error) {
 	if a == nil {
 		return "", ErrBusy
 	}
 	select {
 	case <-a.ready:
-		return a.did, a.err
 	case <-ctx.Done():
+	}
+	select {
+	case <-a.ready:
+		return a.did, a.err
+	default:
 		return "", ctx.Err()
 	}
 }

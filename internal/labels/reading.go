@@ -183,8 +183,12 @@ func (r *reading) carry(ctx context.Context, frames <-chan frame) (err error) {
 		} else if due == nil && r.count > 0 {
 			due = time.After(sendEvery)
 		}
+		next := frames
+		if isClosed(caughtUp) { // Its check is for the history's skips. A new frame's can wait for the report, and may cost a connection.
+			next = nil
+		}
 		select {
-		case f, more := <-frames:
+		case f, more := <-next:
 			if !more {
 				return r.send(ctx, true)
 			}

@@ -88,6 +88,6 @@ func TestALabelerThatSkipsEveryOtherNumberStaysFreshAtLittleCost(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		require.Len(t, w.query(did(1)), 300)
-		require.Less(t, w.Connections()-before, 60)
+		require.Less(t, w.Connections()-before, 40)
 	})
 }

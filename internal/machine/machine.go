@@ -23,6 +23,8 @@ type Machine struct {
 	Clock func() time.Time
 	// EntrySpacing, if set, is how long writes are gathered for one sync. A disk in memory needs little.
 	EntrySpacing time.Duration
+	// EraseEvery, if set, spaces the passes that write the store's files anew.
+	EraseEvery time.Duration
 	// RankAfresh makes a ranking anew for each read, so that it never trails.
 	RankAfresh bool
 	// HandleOwner, if set, gives the DID that a handle names, or "". Reads ask it each time.

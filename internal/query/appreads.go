@@ -37,6 +37,8 @@ type appReads struct {
 	get, lookup sizedMethod[appRequest[[]Key], [][]byte]
 	scan        sizedMethod[appRequest[scanRequest], scanPage]
 	counters    sizedMethod[appRequest[Range], counterPage]
+	count       sizedMethod[appRequest[talliesRequest], tallies]
+	hits        sizedMethod[appRequest[hitsRequest], heldHits]
 	recent      sizedMethod[appRequest[int], [][]byte]
 	readLog     *rpc.Method[logRequest, LogPage]
 }
@@ -179,6 +181,8 @@ func (q *Service) registerAppReads() appReads {
 		lookup:   onApp(q, "app.lookup", usualValueBytes, readKeys((*layers.AppRows).Indexed)),
 		scan:     onGroups(q, "app.scan", usualScanBytes, scanGroup),
 		counters: onGroups(q, "app.counters", usualCounterBytes, listCounters),
+		count:    onGroups(q, "app.count", usualTalliesBytes, countGroup),
+		hits:     onGroups(q, "app.hits", usualHitsBytes, q.findHits),
 		recent: onApp(q, "app.recent", usualRecentBytes, func(v store.View, a store.App, size int, room *room) ([][]byte, error) {
 			head, err := v.LogHead(a)
 			if err != nil {

@@ -44,8 +44,8 @@ func listCounters(g groupRead[Range]) (page counterPage, _ error) {
 // Counters returns a page of the counters in a range that are not zero. The page can be short or
 // empty. Give next as After to go on; it is nil after the last page.
 func (r *Reader) Counters(ctx context.Context, rg Range) (counters []Counter, next []byte, err error) {
-	if len(rg.With) > 0 {
-		return nil, nil, fmt.Errorf("%w range: With is for index entries, not counters", ErrInvalid)
+	if rg.Lists() > 1 {
+		return nil, nil, fmt.Errorf("%w range: With and Without are for index entries, not counters", ErrInvalid)
 	}
 	ref, err := r.app(ctx)
 	if err != nil {

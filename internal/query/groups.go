@@ -90,6 +90,17 @@ type groupRead[T any] struct {
 	// items, unless it is 0, bounds the answer of a group of several shards.
 	items int
 	room  *room
+	pass  *pass
+	// alone is set if its pass has no other group.
+	alone bool
+}
+
+// others returns the shards for which the first answers.
+func (g *group) others() (shards []int) {
+	for _, v := range g.views[1:] {
+		shards = append(shards, int(v.Shard))
+	}
+	return shards
 }
 
 // limit returns how many items the group is to give, if each of its shards was asked for so many.
@@ -103,7 +114,7 @@ func onGroups[T, Resp any](q *Service, name string, usual func(T) int, read func
 			return err
 		})
 		p.eachGroup(groups, func(g *group) error {
-			r := groupRead[T]{g, make([]T, len(g.places)), reqs[0].Joint, &room{ctx: p.ctx}}
+			r := groupRead[T]{g, make([]T, len(g.places)), reqs[0].Joint, &room{ctx: p.ctx}, p, len(groups) == 1}
 			for n, i := range g.places {
 				r.args[n], r.room.size = reqs[i].Req.Arg, r.room.size+min(reqs[i].Room, anyRoom-r.room.size)
 			}

@@ -2,14 +2,16 @@ package query
 
 import (
 	"context"
-	"time"
+	"fmt"
+	"slices"
+	"sync"
 
+	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// A request that waits for the identities' load looks this often.
-const loadPoll = 50 * time.Millisecond
+// errLoadingIdentities has the call go to the leader, and then to each replica in turn.
+var errLoadingIdentities = fmt.Errorf("the identities are still being read: %w", rpc.ErrRetry)
 
 // Identity is the key and host that the mirror holds for a DID.
 type Identity struct {
@@ -41,6 +43,7 @@ func (q *Service) Identities(ctx context.Context, dids []string) ([]Identity, er
 	}
 	for s := range picks {
 		if picks[s] != nil && q.cluster.HasReady(s) && q.views.keptUp(s) {
+			q.views.renewEarly(ctx, s)
 			q.cfg.Identities(s).GetEach(dids, picks[s], func(i int, id store.Identity) { ids[i] = identityOf(dids[i], id) })
 		}
 	}
@@ -64,23 +67,60 @@ func (q *Service) Identities(ctx context.Context, dids []string) ([]Identity, er
 	return ids, nil
 }
 
-func (q *Service) readIdentities(ctx context.Context, s int, dids []string) (ids []Identity, err error) {
-	cache := q.cfg.Identities(s)
-	for !cache.Admits(len(dids)) {
-		if !syncx.Sleep(ctx, loadPoll) {
-			return nil, context.Cause(ctx)
+// readIdentities answers from memory on this goroutine, and starts one only for a shard that needs the store.
+func (q *Service) readIdentities(ctx context.Context, shards []int, dids [][]string) ([][]Identity, []error) {
+	ids, errs := make([][]Identity, len(shards)), make([]error, len(shards))
+	var stale, staleAt []int
+	for i, s := range shards {
+		switch cache := q.cfg.Identities(s); {
+		case cache.Loading() && (q.views.ledElsewhere(s) || !cache.Admits(len(dids[i]))):
+			errs[i] = errLoadingIdentities
+		case q.views.keptUp(s):
+			q.views.renewEarly(ctx, s)
+		default:
+			stale, staleAt = append(stale, s), append(staleAt, i)
 		}
 	}
-	if err := q.views.keepUp(ctx, s); err != nil {
-		return nil, err
+	if len(stale) > 0 {
+		for j, err := range q.views.barrierAll(ctx, stale) {
+			errs[staleAt[j]] = err
+		}
 	}
+	var wg sync.WaitGroup
+	for i, s := range shards {
+		if errs[i] != nil {
+			continue
+		}
+		if ids[i] = q.identitiesInMemory(s, dids[i]); slices.Contains(ids[i], Identity{}) {
+			wg.Go(func() { errs[i] = q.readMissingIdentities(s, dids[i], ids[i]) })
+		}
+	}
+	wg.Wait()
+	return ids, errs
+}
+
+func (q *Service) identitiesInMemory(s int, dids []string) []Identity {
+	ids, all := make([]Identity, len(dids)), make([]int, len(dids))
+	for i := range all {
+		all[i] = i
+	}
+	q.cfg.Identities(s).GetEach(dids, all, func(i int, id store.Identity) { ids[i] = identityOf(dids[i], id) })
+	return ids
+}
+
+func (q *Service) readMissingIdentities(s int, dids []string, ids []Identity) error {
+	cache := q.cfg.Identities(s)
 	mark := cache.Mark()
-	err = q.scrub.Committed(s, func(v store.View) (err error) {
-		ids, err = mapErr(dids, func(did string) (Identity, error) {
-			id, err := cache.Read(v, mark, did)
-			return identityOf(did, id), err
-		})
-		return err
+	return q.scrub.Committed(s, func(v store.View) error {
+		for i, did := range dids {
+			if ids[i].DID == "" {
+				id, err := cache.Read(v, mark, did)
+				if err != nil {
+					return err
+				}
+				ids[i] = identityOf(did, id)
+			}
+		}
+		return nil
 	})
-	return ids, err
 }

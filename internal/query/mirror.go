@@ -80,21 +80,12 @@ type listReposRequest struct {
 func (q *Service) registerMirrorReads() mirrorReads {
 	return mirrorReads{
 		record: onRecords(q, "repo.record", slight, func(RecordRef) int { return 1 }, func(v store.View, ref RecordRef, room *room) (atp.Entry, error) {
-			return q.readServedRecord(v, ref, readStored, keptCheck(v), room)
+			e, err := q.readServedRecord(v, ref, readStored, keptCheck(v))
+			return e, cmp.Or(err, room.use(len(e.Record)))
 		}),
-		records: onRecords(q, "repo.records", costly, func(refs []RecordRef) int { return len(refs) }, q.readRecords),
-		listRecords: onRecords(q, "repo.listRecords", costly, func(r listRecordsRequest) int { return min(r.Limit, batchRecords) },
-			func(v store.View, r listRecordsRequest, room *room) (entries []atp.Entry, err error) {
-				if err := keptCheck(v)(r.Collection); err != nil {
-					return nil, err
-				}
-				err = q.readCopy(v, r.DID, func(s *actor.State) (err error) {
-					entries, err = listRecords(v, s, r, room)
-					return err
-				})
-				return entries, err
-			}),
-		describe: onRecords(q, "repo.describe", costly, func(string) int { return 16 }, q.readDescription),
+		records:     onRecords(q, "repo.records", costly, func(refs []RecordRef) int { return len(refs) }, q.readRecords),
+		listRecords: onRecords(q, "repo.listRecords", costly, func(r listRecordsRequest) int { return min(r.Limit, batchRecords) }, q.listRecords),
+		describe:    onRecords(q, "repo.describe", costly, func(string) int { return 16 }, q.readDescription),
 		listRepos: OnReplica(q.views, "repo.list", func(v store.View, r listReposRequest) (repos []RepoInfo, err error) {
 			err = v.States(r.After, func(did string, s *actor.State) bool {
 				if s.Loaded() {
@@ -153,7 +144,7 @@ func absent(err error) bool {
 	return errors.Is(err, ErrUnknownRepo) || errors.Is(err, ErrInactive) || errors.Is(err, ErrNotLoaded)
 }
 
-func (q *Service) readServedRecord(v store.View, ref RecordRef, read func(store.View, *actor.State, string) (atp.Entry, error), checkKept func(collection string) error, room *room) (e atp.Entry, err error) {
+func (q *Service) readServedRecord(v store.View, ref RecordRef, read func(store.View, *actor.State, string) (atp.Entry, error), checkKept func(collection string) error) (e atp.Entry, err error) {
 	err = q.readCopy(v, ref.DID, func(s *actor.State) (err error) {
 		e, err = read(v, s, ref.Path)
 		return err
@@ -165,7 +156,7 @@ func (q *Service) readServedRecord(v store.View, ref RecordRef, read func(store.
 		collection, _ := atp.SplitPath(ref.Path)
 		return atp.Entry{}, cmp.Or(checkKept(collection), err)
 	}
-	return e, room.use(len(e.Record))
+	return e, nil
 }
 
 func (q *Service) readRecords(v store.View, refs []RecordRef, room *room) ([]atp.Entry, error) {
@@ -174,10 +165,10 @@ func (q *Service) readRecords(v store.View, refs []RecordRef, room *room) ([]atp
 		if ref.Path == "" {
 			return e, nil
 		}
-		if e, err = q.readServedRecord(v, ref, q.calls.recentRecords.read, checkKept, room); absent(err) {
+		if e, err = q.readServedRecord(v, ref, q.calls.recentRecords.read, checkKept); absent(err) || err == nil && e.Record == nil {
 			return atp.Entry{}, nil
 		}
-		return e, err
+		return e, cmp.Or(err, room.use(len(e.Record)))
 	})
 }
 
@@ -228,29 +219,40 @@ func (r *Reader) EachRecord(ctx context.Context, refs []RecordRef) iter.Seq2[atp
 }
 
 // listRecords ends a page early only if its records are unusually large.
-func listRecords(v store.View, s *actor.State, r listRecordsRequest, room *room) (entries []atp.Entry, err error) {
+func (q *Service) listRecords(v store.View, r listRecordsRequest, room *room) (entries []atp.Entry, err error) {
+	err = q.eachListed(v, r, keptCheck(v), func(e atp.Entry) (bool, error) {
+		entries = append(entries, e)
+		err := room.use(len(e.Record))
+		return len(entries) != r.Limit && room.used <= batchBytes+len(entries)*4*usualRecordBytes, err
+	})
+	return entries, err
+}
+
+// eachListed shows fn a served repo's records of one collection, whatever the Limit.
+func (q *Service) eachListed(v store.View, r listRecordsRequest, checkKept func(collection string) error, fn func(atp.Entry) (goOn bool, _ error)) error {
+	if err := checkKept(r.Collection); err != nil {
+		return err
+	}
 	lo, hi := r.Collection+"/", r.Collection+"0" // '0' follows '/'
 	if r.After != "" && r.Reverse {
 		hi = lo + r.After
 	} else if r.After != "" {
 		lo += r.After + "\x00"
 	}
-	for e, err := range v.Records(s.Copy, lo, hi, r.Reverse) {
-		if err == nil && !atp.ValidPath(e.Path) {
-			continue
-		} else if err == nil && e.Record == nil {
-			err = ErrNotFetched
-		} else if err == nil {
-			err = room.use(len(e.Record))
+	return q.readCopy(v, r.DID, func(s *actor.State) error {
+		for e, err := range v.Records(s.Copy, lo, hi, r.Reverse) {
+			if err != nil {
+				return err
+			} else if !atp.ValidPath(e.Path) {
+				continue
+			} else if e.Record == nil {
+				return ErrNotFetched
+			} else if goOn, err := fn(e); err != nil || !goOn {
+				return err
+			}
 		}
-		if err != nil {
-			return nil, err
-		}
-		if entries = append(entries, e); len(entries) == r.Limit || room.used > batchBytes+len(entries)*4*usualRecordBytes {
-			break
-		}
-	}
-	return entries, nil
+		return nil
+	})
 }
 
 // ListRecords returns a collection's records after a record key, in ascending

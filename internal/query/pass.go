@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
@@ -22,6 +23,7 @@ type pass struct {
 	errs   []error // a shard that has one is passed over
 	order  []int   // the shards' places, as they are visited
 	moment *layers.Moment
+	began  time.Time // its wait for a turn
 	turn   time.Time // since when it has had a turn, or zero
 }
 
@@ -40,6 +42,7 @@ func (q *Service) pass(ctx context.Context, shards []int, e effort, read func(*p
 		ctx = q.cfg.Sched.For(ctx, sched.Read)
 	}
 	p := &pass{q: q, ctx: ctx, shards: shards, order: visitingOrder(q.passes.Add(1), len(shards)), errs: q.views.barrierAll(ctx, shards)}
+	p.began = time.Now()
 	defer p.endTurn()
 	if slices.Contains(p.errs, nil) && (e == slight || p.awaitTurn(false, p.order)) {
 		p.moment = q.cfg.Moments.Take()
@@ -66,6 +69,22 @@ func (p *pass) awaitTurn(begun bool, left []int) bool {
 	return err == nil
 }
 
+// giveWay goes to the back of the queue if its turn has lasted and others wait. The pass must have no helpers.
+// Without ample room in the clients' memory for what it holds meanwhile, it keeps the turn, and reports that it is in the way.
+func (p *pass) giveWay(holds int64) (inTheWay bool, err error) {
+	if p.turn.IsZero() || time.Since(p.turn) < turnLasts || !p.q.turns.wanted() {
+		return false, nil
+	}
+	claim := memory.Clients.Open()
+	defer claim.Close()
+	if holds > 0 && !claim.TakeIfAmple(holds) {
+		return true, nil
+	}
+	p.endTurn()
+	p.turn, err = p.q.turns.take(p.ctx, true)
+	return false, err
+}
+
 func (p *pass) endTurn() {
 	if !p.turn.IsZero() {
 		p.q.turns.give(p.turn)
@@ -81,6 +100,25 @@ func (p *pass) each(fn func(i int, v store.View) error) {
 
 // eachOf is each for some places, in their order. fn also gets the number of each.
 func (p *pass) eachOf(places []int, fn func(n, i int, v store.View) error) {
+	p.spread(places, func(n, i int) error {
+		return p.q.scrub.At(p.moment, p.shards[i], func(v store.View) error { return fn(n, i, v) })
+	})
+}
+
+// inTurns does the parts of a read that needs no barrier, as a pass does shards. It begins them in order.
+func (q *Service) inTurns(ctx context.Context, parts int, fn func(ctx context.Context, part int) error) error {
+	p := &pass{q: q, ctx: q.cfg.Sched.For(ctx, sched.Read), order: make([]int, parts), errs: make([]error, parts)}
+	for i := range p.order {
+		p.order[i] = i
+	}
+	defer p.endTurn()
+	if parts > 0 && p.awaitTurn(false, p.order) {
+		p.spread(p.order, func(_, i int) error { return fn(p.ctx, i) })
+	}
+	return cmp.Or(p.errs...)
+}
+
+func (p *pass) spread(places []int, fn func(n, i int) error) {
 	var next atomic.Int64
 	left := func() int { return len(places) - int(next.Load()) }
 	visit := func() {
@@ -90,7 +128,7 @@ func (p *pass) eachOf(places []int, fn func(n, i int, v store.View) error) {
 		}
 		if i := places[n]; p.errs[i] == nil {
 			if p.errs[i] = sched.Step(p.ctx); p.errs[i] == nil {
-				p.errs[i] = p.q.scrub.At(p.moment, p.shards[i], func(v store.View) error { return fn(n, i, v) })
+				p.errs[i] = fn(n, i)
 			}
 		}
 	}

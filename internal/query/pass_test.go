@@ -3,6 +3,8 @@ package query
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -27,4 +29,37 @@ func TestPassesShareTheWorkOfColdShards(t *testing.T) {
 		}
 		require.LessOrEqual(t, steps, shards/4)
 	}
+}
+
+func TestALongWalkLetsAShortReadGoFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &Service{turns: &turns{size: 1, crowded: func() bool { return false }, coresInUse: func() int { return 2 }}}
+		p := &pass{q: q, ctx: t.Context()}
+		require.True(t, p.awaitTurn(false, nil))
+		var waited time.Duration
+		go func() {
+			asked := time.Now()
+			began, _ := q.turns.take(t.Context(), false)
+			waited = time.Since(asked)
+			q.turns.give(began)
+		}()
+		for range 3 * turnLasts / time.Millisecond {
+			time.Sleep(time.Millisecond)
+			inTheWay, err := p.giveWay(1)
+			require.NoError(t, err)
+			require.False(t, inTheWay)
+		}
+		require.Equal(t, turnLasts, waited)
+		go func() {
+			began, _ := q.turns.take(t.Context(), false)
+			q.turns.give(began)
+		}()
+		synctest.Wait()
+		inTheWay, _ := p.giveWay(1 << 50)
+		require.True(t, inTheWay)
+		p.endTurn()
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Zero(t, q.turns.held)
+	})
 }

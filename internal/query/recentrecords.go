@@ -24,7 +24,9 @@ type recordVersion struct {
 	// A change of the collections that are kept leaves the root as it is.
 	copyID uint64
 	unkept int64
-	path   string
+	// So does making a record again.
+	firstSeenSum uint32
+	path         string
 }
 
 // recentRecordBytes is the most that one takes, with its path.
@@ -37,7 +39,7 @@ func newRecentRecords() recentRecords {
 
 // read is [store.View.Record] for a repo that is served.
 func (c recentRecords) read(v store.View, s *actor.State, path string) (atp.Entry, error) {
-	key := recordVersion{s.Root, s.Copy, s.Unkept, path}
+	key := recordVersion{s.Root, s.Copy, s.Unkept, s.FirstSeenSum, path}
 	e, known := c.Get(key)
 	if !known {
 		var err error

@@ -181,7 +181,7 @@ func nextStep(s *actor.State) (string, actor.Time) {
 		return "tell the apps of the account's change", 0
 	case s.NeedsWithdrawal():
 		return "take its records from the apps that want only active accounts", 0
-	case s.Served() && s.Skipped != "" && !s.Damaged:
+	case s.ReplayDue():
 		return "give its records to the apps that lack them", 0
 	case s.Asked > s.Answered && (s.Rev != 0 || s.Host == ""):
 		return "look the DID up", s.LookupAt

@@ -14,7 +14,7 @@ import (
 // MaxHidden is how many hidden entries one shard passes over for a page of ScanPage.
 const MaxHidden = 2000
 
-// unmatchedInAll replaces it with Range.With, which leaves out entries evenly in all shards. Each has leastUnmatched or more.
+// unmatchedInAll replaces it with other lists, which leave out entries evenly in all shards. Each has leastUnmatched or more.
 const unmatchedInAll, leastUnmatched = 16_000, 64
 
 type scanRequest struct {
@@ -22,6 +22,8 @@ type scanRequest struct {
 	MaxHidden int // 0 for no bound
 	// Lists, if any, are read in the place of the range's one list.
 	Lists []list
+	// Bytes is what each list of ScanEach may have.
+	Bytes int `cbor:",omitempty"`
 }
 
 // scanPage is the entries of one shard, and of any Others. Stopped is its place if it gave up among hidden ones.
@@ -42,9 +44,7 @@ func scanGroup(g groupRead[scanRequest]) (page scanPage, err error) {
 	} else {
 		page, err = fillPage(r, g.room, func(fn layers.Visit) { rows.Scanner().Scan(r.Range, fn) })
 	}
-	for i := 1; i < len(g.views); i++ {
-		page.Others = append(page.Others, int(g.views[i].Shard))
-	}
+	page.Others = g.others()
 	return page, cmp.Or(rows.Close(), err)
 }
 
@@ -77,14 +77,14 @@ func (r *Reader) Scan(ctx context.Context, rg Range) ([]IndexEntry, error) {
 	return entries, err
 }
 
-// ScanPage is Scan with bounded work: among many entries of hidden accounts, or that With leaves out, it returns
+// ScanPage is Scan with bounded work: among many entries of hidden accounts, or that other lists leave out, it returns
 // a short or empty page. Give next as After to go on; it is nil after the last page.
 func (r *Reader) ScanPage(ctx context.Context, rg Range) (entries []IndexEntry, next []byte, err error) {
 	return r.scan(ctx, rg, r.hiddenBound(rg), nil)
 }
 
 func (r *Reader) hiddenBound(rg Range) int {
-	if len(rg.With) > 0 {
+	if rg.Lists() > 1 {
 		return max(leastUnmatched, unmatchedInAll/r.q.cluster.Shards())
 	}
 	return MaxHidden
@@ -101,9 +101,14 @@ func (r *Reader) scan(ctx context.Context, rg Range, maxHidden int, lists map[in
 	if err != nil {
 		return nil, nil, err
 	}
+	if len(rg.Without) > 0 {
+		if err := r.q.checkRanges(rg); err != nil {
+			return nil, nil, err
+		}
+	}
 	limit, order := pageSize(rg.Limit), orderOf(rg)
 	request := func(s, limit int) appRequest[scanRequest] {
-		req := scanRequest{rg, maxHidden, lists[s]}
+		req := scanRequest{Range: rg, MaxHidden: maxHidden, Lists: lists[s]}
 		req.Limit = limit
 		return appRequest[scanRequest]{ref, req}
 	}

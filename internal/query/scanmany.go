@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -34,6 +35,11 @@ func (r *Reader) ScanMany(ctx context.Context, prefixes []Key, rg Range) (entrie
 	// Sorted, their numbers do not depend on the caller's order.
 	order := func(a, b Key) int { return cmp.Or(bytes.Compare(a.Key, b.Key), strings.Compare(a.DID, b.DID)) }
 	prefixes = slices.CompactFunc(slices.SortedFunc(slices.Values(prefixes), order), func(a, b Key) bool { return order(a, b) == 0 })
+	return r.scan(ctx, rg, r.hiddenBound(rg), r.listsByShard(prefixes))
+}
+
+// listsByShard numbers the prefixes in their order. A shard's own lists come before those without a DID.
+func (r *Reader) listsByShard(prefixes []Key) map[int][]list {
 	var shared []list
 	own := map[int][]list{}
 	for i, prefix := range prefixes {
@@ -51,16 +57,16 @@ func (r *Reader) ScanMany(ctx context.Context, prefixes []Key, rg Range) (entrie
 			own[s] = append(own[s], shared...)
 		}
 	}
-	return r.scan(ctx, rg, r.hiddenBound(rg), own)
+	return own
 }
 
 // scanLists reads one list at a time, and only as far as it can still change the page. So it holds two pages and
-// one list's cursors, however many lists there are. Those without a DID are the same in all the group's requests.
+// one list's cursors, however many lists there are.
 func scanLists(g groupRead[scanRequest], r scanRequest, all *layers.Scanner) (page scanPage, err error) {
-	order, prefix, room, maxHidden := orderOf(r.Range), slices.Clip(r.Prefix), g.room, r.MaxHidden
+	order, limit, room := orderOf(r.Range), r.Limit, g.room
 	var end []byte // of the page so far
-	add := func(rows *layers.Scanner, l list, repo uint32) error {
-		r.Prefix = append(prefix, l.Key.Key...)
+	err = eachList(g, all, func(r scanRequest, rows *layers.Scanner, l list, repo uint32) error {
+		r.Limit = limit
 		more, err := fillPage(r, room, func(fn layers.Visit) {
 			rows.ScanList(r.Range, l.Number, repo, func(e IndexEntry, s store.Shard) bool { return (end == nil || order(e.Cursor, end) < 0) && fn(e, s) })
 		})
@@ -77,6 +83,30 @@ func scanLists(g groupRead[scanRequest], r scanRequest, all *layers.Scanner) (pa
 			room.used += bytesOf(e) + entryBytes
 		}
 		return nil
+	})
+	return page, err
+}
+
+// eachList shows fn each of a group's lists once, with its own Prefix and MaxHidden. Those without a DID are the same in all the group's requests.
+//
+// Thousands of lists can take seconds, so a lone group gives way between them. Once its time is up, the rest stop at the first entry that they leave out.
+func eachList(g groupRead[scanRequest], all *layers.Scanner, fn func(r scanRequest, rows *layers.Scanner, l list, repo uint32) error) (err error) {
+	r := g.args[0]
+	prefix, maxHidden := slices.Clip(r.Prefix), r.MaxHidden
+	add := func(rows *layers.Scanner, l list, repo uint32) error {
+		if g.alone {
+			holds := walkBytes
+			if g.room.size != anyRoom { // What is left of a client's room is reserved already.
+				holds -= g.room.size - g.room.used
+			}
+			if _, err := g.pass.giveWay(int64(holds)); err != nil {
+				return err
+			} else if time.Since(g.pass.began) > mostWalk {
+				r.MaxHidden = 1
+			}
+		}
+		r.Prefix = append(prefix, l.Key.Key...)
+		return fn(r, rows, l, repo)
 	}
 	for n, v := range g.views {
 		lists := g.args[n].Lists
@@ -91,5 +121,5 @@ func scanLists(g groupRead[scanRequest], r scanRequest, all *layers.Scanner) (pa
 			}
 		}
 	}
-	return page, err
+	return err
 }

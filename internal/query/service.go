@@ -59,6 +59,7 @@ type Service struct {
 
 	sumBatches sumBatches
 	rankings   *rankings
+	leases     *leases
 	versions   sync.Map // app name -> chosenVersion
 }
 
@@ -66,6 +67,7 @@ type Service struct {
 type calls struct {
 	mirrorReads
 	appReads
+	batchReads
 	troubleReads
 	labelReads
 	repo       *rpc.Method[string, RepoInfo]
@@ -90,15 +92,16 @@ func New(cfg Config) *Service {
 	q.calls = calls{
 		mirrorReads:  q.registerMirrorReads(),
 		appReads:     q.registerAppReads(),
+		batchReads:   q.registerBatchReads(),
 		labelReads:   q.registerLabelReads(),
 		troubleReads: q.registerTroubleReads(),
 		repo:         OnReplica(q.views, "repo.info", readRepo),
-		identities:   rpc.Register(q.cluster.Calls(), "repo.identities", rpc.AnyReplica, q.readIdentities),
+		identities:   rpc.RegisterJoint(q.cluster.Calls(), "repo.identities", q.readIdentities),
 		progress:     OnReplica(q.views, "progress", readProgress),
 		brief:        rpc.RegisterJoint(q.cluster.Calls(), "progress.brief", q.readBriefs),
 		orders:       OnReplica(q.views, "orders.rows", readOrders),
 		exclusions:   OnReplica(q.views, "exclusions", readExclusions),
 	}
-	q.rankings = q.registerRankings()
+	q.rankings, q.leases = q.registerRankings(), q.registerLeases()
 	return q
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -74,6 +75,8 @@ type sizedMethod[Req, Resp any] struct {
 	// marks, if set, notes the mirror's gaps on the caller's request.
 	marks *Service
 	joint int
+	// alike says that all shards have one request, so that each node is sent it once.
+	alike bool
 }
 
 func registerSized[Req, Resp any](q *Service, name string, e effort, usual func(Req) int, read func(store.View, Req, *room) (Resp, error)) sizedMethod[Req, Resp] {
@@ -109,7 +112,7 @@ func registerPass[Req, Resp any](q *Service, name string, e effort, usual func(R
 		}
 		return answers, q.pass(ctx, shards, e, func(p *pass) { read(p, reqs, answers) })
 	}
-	return sizedMethod[Req, Resp]{q.gate, q.turns, e, rpc.RegisterJoint(q.cluster.Calls(), name, handler), usual, nil, 0}
+	return sizedMethod[Req, Resp]{q.gate, q.turns, e, rpc.RegisterJoint(q.cluster.Calls(), name, handler), usual, nil, 0, false}
 }
 
 // Call asks one shard.
@@ -161,6 +164,9 @@ func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req
 	}
 	resps, used := make(map[int]Resp, len(reqs)), 0
 	for len(asking) > 0 {
+		if m.alike {
+			evenRooms(asking)
+		}
 		var reserved int64 // It means nothing without a claim.
 		for _, r := range asking {
 			reserved += readCost * int64(r.Room)
@@ -169,7 +175,7 @@ func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req
 			return nil, err
 		}
 		answers, err := watched(ctx, m.gate, maps.Keys(asking), func(ctx context.Context) (map[int]sizedAnswer[Resp], error) {
-			return m.method.CallEach(ctx, asking)
+			return m.send(ctx, asking)
 		})
 		wanted := 0
 		for s, answer := range answers {
@@ -190,4 +196,39 @@ func (m sizedMethod[Req, Resp]) callWithin(ctx context.Context, reqs map[int]Req
 		}
 	}
 	return resps, nil
+}
+
+func evenRooms[Req any](asking map[int]sizedRequest[Req]) {
+	var largest sizedRequest[Req]
+	for _, r := range asking {
+		if r.Room >= largest.Room {
+			largest = r
+		}
+	}
+	for s := range asking {
+		asking[s] = largest
+	}
+}
+
+func (m sizedMethod[Req, Resp]) send(ctx context.Context, asking map[int]sizedRequest[Req]) (map[int]sizedAnswer[Resp], error) {
+	if !m.alike {
+		return m.method.CallEach(ctx, asking)
+	}
+	shards := slices.Collect(maps.Keys(asking))
+	all, err := m.method.CallSome(ctx, shards, asking[shards[0]])
+	answers := make(map[int]sizedAnswer[Resp], len(all))
+	for i, answer := range all {
+		answers[shards[i]] = answer
+	}
+	return answers, err
+}
+
+// callAlike is CallEach with one request, which groups of shards answer together.
+func (m sizedMethod[Req, Resp]) callAlike(ctx context.Context, shards iter.Seq[int], req Req) (map[int]Resp, error) {
+	reqs := map[int]Req{}
+	for s := range shards {
+		reqs[s] = req
+	}
+	m.alike = true
+	return m.jointly(1).CallEach(ctx, reqs)
 }

@@ -104,11 +104,12 @@ func newRankings() *rankings {
 	return all
 }
 
-// KeepRankings returns once ctx has ended, and the work on rankings with it.
+// KeepRankings returns once ctx has ended, and the work on rankings with it, those of Best too.
 func (q *Service) KeepRankings(ctx context.Context) {
 	<-ctx.Done()
 	q.rankings.stop()
 	q.rankings.keepers.Close()
+	q.leases.close()
 }
 
 // RankingsHeed tells rankings how to count each shard's erasures, and returns their erasure.Cache. Call it before any read.

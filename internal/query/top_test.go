@@ -87,7 +87,7 @@ func (f *fakeRanking) rank(ctx context.Context) (Top, time.Duration, error) {
 
 func inRankings(t *testing.T, test func(*testing.T, *rankings)) {
 	synctest.Test(t, func(t *testing.T) {
-		q := &Service{rankings: newRankings()}
+		q := &Service{rankings: newRankings(), leases: newLeases(nil)}
 		go q.KeepRankings(t.Context())
 		test(t, q.rankings)
 	})

@@ -33,6 +33,7 @@ type turns struct {
 	queue   linked.List // of *waiter, by rank
 	dealtAt time.Time
 	looking bool
+	total   time.Duration // of all turns that have ended
 	admission
 }
 
@@ -132,9 +133,17 @@ func (t *turns) give(began time.Time) {
 	if took > overdueAfter {
 		t.overdue = max(t.overdue-1, 0)
 	}
+	t.total += took
 	t.spent += min(took, overdueAfter)
 	t.held--
 	t.dealLocked()
+}
+
+// TimeInTurns returns how long this node has worked on costly reads, its own and its peers'.
+func (q *Service) TimeInTurns() time.Duration {
+	q.turns.mu.Lock()
+	defer q.turns.mu.Unlock()
+	return q.turns.total
 }
 
 func (t *turns) dealLocked() {

@@ -46,15 +46,24 @@ func returning(s *actor.State) bool {
 // ShownRepo is Repo for a client, to whom no account is shown before the apps have it, or denied because it was lost.
 func (q *Service) ShownRepo(ctx context.Context, did string) (RepoInfo, error) {
 	for shard := q.cluster.ShardOf(did); ; {
-		switch info, err := q.Repo(ctx, did); {
-		case err != nil:
-			return info, q.unlessLost(shard, err)
-		case info.Active && !info.Loaded:
-			return info, q.lost(shard)
-		case info.Why != whyReturning:
-			return info, nil
-		case !syncx.Sleep(ctx, returnPoll):
+		info, err := q.Repo(ctx, did)
+		if err = q.checkShown(shard, info, err); !errors.Is(err, errReturning) {
+			return info, err
+		} else if !syncx.Sleep(ctx, returnPoll) {
 			return RepoInfo{}, fmt.Errorf("%s: %w", whyReturning, ctx.Err())
 		}
 	}
+}
+
+// checkShown gives a read of a repo the error that a client is to get.
+func (q *Service) checkShown(shard int, info RepoInfo, err error) error {
+	switch {
+	case err != nil:
+		return q.unlessLost(shard, err)
+	case info.Active && !info.Loaded:
+		return q.lost(shard)
+	case info.Why == whyReturning:
+		return errReturning
+	}
+	return nil
 }

@@ -93,6 +93,8 @@ type Config struct {
 	Strain func() string
 	// Borrowed, if set, says how much of the disk the data store is about to give back, as a compaction does when it ends.
 	Borrowed func() uint64
+	// Derived, if set, says how much the node keeps for its replicas outside the data store.
+	Derived func() int64
 	// Work, if set, gives the waits that the caller times, and says whether the node's cores are full. It must not block.
 	Work func() (waits fitness.Waits, coresFull bool)
 	// FitnessSlack is for tests on a machine of unknown speed: see [fitness.Judge].

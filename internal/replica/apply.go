@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -131,6 +132,8 @@ func (a *applier) commit(task applyTask, entries []*pb.Entry) []*pb.Entry {
 	g := a.group
 	b := g.host.cfg.DB.NewBatch(pebble.WithMaxRetainedSizeBytes(reusedBatchBytes))
 	own := 0
+	var pins bulk.Pins
+	defer pins.Release()
 	for ; len(entries) > 0 && b.Len() < applyBatchBytes; entries = entries[1:] {
 		e := entries[0]
 		a.state.Term, a.state.Index = e.GetTerm(), e.GetIndex()
@@ -142,7 +145,8 @@ func (a *applier) commit(task applyTask, entries []*pb.Entry) []*pb.Entry {
 			continue
 		}
 		a.state.Stamp = stampOf(e.Data)
-		addRepr(b, e.Data)
+		g.host.gauges.bodies.Add(bodyBytes(e))
+		g.host.addLean(b, g.id, e.Data, &pins)
 		if task.lead != nil && task.lead.term == e.GetTerm() {
 			own++
 		}

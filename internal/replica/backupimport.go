@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 )
 
 // Part of a dump is in the data store: the group must not exist, and can be imported again.
@@ -72,11 +73,13 @@ func (h *Host) importRows(ctx context.Context, dump *DumpReader) error {
 	tables, sorted := installer{host: h, group: dump.Group}, false
 	err := dump.Each(func(repr []byte) (err error) {
 		if sorted = sorted || len(repr) == batchrepr.HeaderLen; sorted {
-			err = bySpan(repr, func(chunk []byte) error { return tables.add(ctx, chunk) })
+			err = bySpan(repr, tables.add)
 		} else {
 			b := h.cfg.DB.NewBatch()
-			addRepr(b, repr)
-			must(errors.Join(b.Commit(pebble.NoSync), b.Close()))
+			var pins bulk.Pins
+			h.addLean(b, dump.Group, repr, &pins)
+			must(errors.Join(h.files.Commit(dump.Group, b), b.Close()))
+			pins.Release()
 		}
 		midImport.Hit()
 		return errors.Join(err, ctx.Err())

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 )
 
 // Stopped is a shard's replica on the disk of a node that is not running.
@@ -41,7 +42,7 @@ func (d *DumpReader) Applied() uint64 { return d.State.Index }
 // It writes to both, so fsys must keep that off the disk.
 func ReadStopped(fsys vfs.FS, dir string, db *pebble.DB, shards int) []*Stopped {
 	damaged := false
-	log, err := raftlog.Open(raftlog.Options{FS: fsys, Dir: dir, SegmentBytes: 1 << 20, OnDamage: func(error) error { damaged = true; return nil }})
+	log, err := raftlog.Open(raftlog.Options{FS: fsys, Dir: dir, SegmentBytes: 1 << 20, Bodies: storedBodies{bulk.Of(db)}, OnDamage: func(error) error { damaged = true; return nil }})
 	if err == nil {
 		defer log.Close()
 	}
@@ -80,6 +81,9 @@ func (s *Stopped) replay(log *raftlog.Group, db *pebble.DB) error {
 func (s *Stopped) replayTo(log *raftlog.Group, db *pebble.DB, end uint64, store func(*pebble.Batch, uint16, applied)) error {
 	for state := &s.state; state.Index < end; {
 		entries, err := log.Entries(state.Index+1, state.Index+2, 0)
+		if err == nil {
+			err = log.CheckBodies(entries[0])
+		}
 		if err != nil {
 			return err
 		}

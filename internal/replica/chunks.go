@@ -7,13 +7,15 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 )
 
 // A view is read in runs. An iterator keeps every memtable and file of its time, those of other groups
 // too, so each run has its own, and none stays open while the stream waits; the view alone holds the moment.
 //
 // Small rows cost CPU, and are read one run after another, ahead of the stream. Large values lie in
-// blob files and cost a disk read each. There, a quick pass over the keys finds where each run ends,
+// files of their own and cost a disk read each. There, a quick pass over the keys finds where each run ends,
 // and several runs are read side by side.
 const (
 	runBytes  = 4 << 20
@@ -87,12 +89,16 @@ func (r *run) begin(view *pebble.Snapshot, lower, upper []byte, large bool, read
 }
 
 func (r *run) fill(view *pebble.Snapshot, lower, upper []byte) (next []byte, rows int, err error) {
-	chunks := r.chunks[:]
+	chunks, files := r.chunks[:], bulk.NewReader(view)
+	defer files.Close()
 	return scanRun(view, lower, upper, func(it *pebble.Iterator) error {
 		if chunks[0].Len() >= chunkBytes && len(chunks) > 1 {
 			chunks = chunks[1:]
 		}
 		value, err := it.ValueAndErr()
+		if err == nil {
+			value, err = files.Value(it.Key(), value)
+		}
 		if err != nil {
 			return err
 		}
@@ -115,8 +121,16 @@ func scanRun(view *pebble.Snapshot, lower, upper []byte, visit func(*pebble.Iter
 		if err := visit(it); err != nil {
 			return nil, 0, err
 		}
-		value := it.LazyValue()
-		size, rows = size+len(it.Key())+value.Len(), rows+1
+		size, rows = size+len(it.Key())+valueLen(it), rows+1
 	}
 	return nil, rows, nil
+}
+
+// valueLen reads no large value.
+func valueLen(it *pebble.Iterator) int {
+	value := it.LazyValue()
+	if value.Fetcher != nil {
+		return value.Len()
+	}
+	return bulk.Len(it.Key(), value.ValueOrHandle)
 }

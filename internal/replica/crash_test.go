@@ -57,17 +57,20 @@ func crashJob(t *testing.T, dir string, acknowledged int) {
 		<-applied
 		fmt.Println("acknowledged")
 	}
+	net.load(0)
 	net.eventually("the log is trimmed", func() bool { return machines[0].up().Health().LogBytes < 1<<20 })
 
 	learner := machines[1].up()
 	net.onLeader(0, func(ctx context.Context, n *node) error { return n.AddLearner(ctx, 0, learner.ID()) })
 	require.Equal(t, bulkRows, count(machines[1]))
+	machines[1].hasPacks(1)
 	var stream bytes.Buffer
 	require.NoError(t, learner.dumpAll(t.Context(), 0, &stream))
 	net.onLeader(0, func(ctx context.Context, n *node) error { return n.Remove(ctx, 0, learner.ID()) })
 	require.NoError(t, learner.Drop(0))
 	require.NoError(t, machines[2].up().Import(t.Context(), 0, &stream))
 	require.Equal(t, bulkRows, count(machines[2]))
+	machines[2].hasPacks(1)
 }
 
 // TestCrashPoints kills a real process at each point, and finishes its job from the disk that it left.

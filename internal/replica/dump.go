@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 
@@ -17,15 +15,11 @@ import (
 )
 
 // A dump is one group's data as a stream, for a snapshot or a backup: a dumpHeader, batches, and an empty frame.
-// A snapshot's batches are Sets in key order. A frame is a length, a checksum and a payload. The checksum runs
-// on from frame to frame, so that one that is lost or out of place is noticed.
+// A snapshot's batches are Sets in key order.
 const (
-	dumpMagic        = "atmirror group"
-	chunkBytes       = 256 << 10
-	frameHeaderBytes = 8
+	dumpMagic  = "atmirror group"
+	chunkBytes = 256 << 10
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 type dumpHeader struct {
 	Magic   string
@@ -33,20 +27,6 @@ type dumpHeader struct {
 	Group   uint16
 	Session uint64 // names the snapshot, to resume it
 	State   applied
-}
-
-type dumpWriter struct {
-	w   io.Writer
-	sum uint32
-	buf []byte
-}
-
-func (d *dumpWriter) frame(payload []byte) error {
-	d.sum = crc32.Update(d.sum, castagnoli, payload)
-	d.buf = binary.BigEndian.AppendUint32(d.buf[:0], uint32(len(payload)))
-	d.buf = append(binary.BigEndian.AppendUint32(d.buf, d.sum), payload...)
-	_, err := d.w.Write(d.buf)
-	return err
 }
 
 // Rows passes batches to write, which does not keep them.
@@ -83,7 +63,7 @@ func rowsAfter(ctx context.Context, view *pebble.Snapshot, group uint16, after [
 
 func writeDump(w io.Writer, header dumpHeader, rows Rows) error {
 	header.Magic, header.Format = dumpMagic, formatVersion
-	d := dumpWriter{w: w}
+	d := frameWriter{w: w}
 	if err := d.frame(encode(header)); err != nil {
 		return err
 	} else if err := rows(d.frame); err != nil {
@@ -95,9 +75,7 @@ func writeDump(w io.Writer, header dumpHeader, rows Rows) error {
 // DumpReader reads what Dump wrote.
 type DumpReader struct {
 	dumpHeader
-	r   io.Reader
-	sum uint32
-	buf []byte
+	frameReader
 }
 
 // ErrDumpDamaged means that a dump is not as it was written.
@@ -105,7 +83,7 @@ var ErrDumpDamaged = errors.New("the copy of the group is damaged")
 
 // ReadDump reads the start of one.
 func ReadDump(r io.Reader, group uint16) (*DumpReader, error) {
-	d := &DumpReader{r: r}
+	d := &DumpReader{frameReader: frameReader{r: r}}
 	payload, err := d.frame()
 	switch {
 	case err != nil:
@@ -118,35 +96,6 @@ func ReadDump(r io.Reader, group uint16) (*DumpReader, error) {
 		return nil, fmt.Errorf("the copy is of group %d, not of group %d", d.Group, group)
 	}
 	return d, nil
-}
-
-func (d *DumpReader) read(n int) error {
-	if cap(d.buf) < n {
-		d.buf = make([]byte, n, n+n/4)
-	}
-	d.buf = d.buf[:n]
-	_, err := io.ReadFull(d.r, d.buf)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return fmt.Errorf("the copy of the group is cut short: %w", io.ErrUnexpectedEOF)
-	}
-	return err
-}
-
-func (d *DumpReader) frame() ([]byte, error) {
-	if err := d.read(frameHeaderBytes); err != nil {
-		return nil, err
-	}
-	size, sum := binary.BigEndian.Uint32(d.buf), binary.BigEndian.Uint32(d.buf[4:])
-	if size > MaxBatchBytes {
-		return nil, ErrDumpDamaged
-	}
-	if err := d.read(int(size)); err != nil {
-		return nil, err
-	}
-	if d.sum = crc32.Update(d.sum, castagnoli, d.buf); d.sum != sum {
-		return nil, ErrDumpDamaged
-	}
-	return d.buf, nil
 }
 
 // Next returns a batch that is valid until the next call, or nil at the end.

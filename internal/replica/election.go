@@ -183,6 +183,14 @@ func (g *group) leaderChanged() {
 	}
 }
 
+// Favourite is the voter whose turn to campaign comes first while all are live.
+func Favourite(group uint16, voters []uint64) uint64 {
+	if len(voters) == 0 {
+		return 0
+	}
+	return union(voters)[int(group)%len(voters)]
+}
+
 // scheduleCampaign gives each live voter a turn of its own, so that votes do not split. The order
 // differs between groups, so that a dead node's leads spread.
 func (g *group) scheduleCampaign(wait int64) {

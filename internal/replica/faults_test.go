@@ -25,7 +25,7 @@ var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of TestFaults")
 )
 
-const faultGroups = 3
+const faultGroups, livePacks = 3, 24
 
 // history is the truth about one group, as clients have come to know it. The group holds a chain:
 // each proposal adds a link with a name of its own, and a byte to a counter by a merge.
@@ -64,6 +64,7 @@ type trial struct {
 	histories [faultGroups]*history
 	copies    map[*machine]*memdisk.Disk
 	floors    sync.Map // *node to [faultGroups]int: what was known when it started
+	bodies    bool     // each link comes with a pack, which replaces an earlier link's
 	resting   atomic.Bool
 	names     atomic.Int64
 }
@@ -82,7 +83,12 @@ func (tr *trial) read(n *node, group uint16, atLeast int, all bool) (length int,
 			tr.t.Errorf("broken promise: group %d shows %d links after %d were known", group, length, atLeast)
 		}
 		for i := length; i > 0 && (all || i == length); i-- {
-			tr.histories[group].note(i, get(v, linkKey(group, i)))
+			name := get(v, linkKey(group, i))
+			if tr.histories[group].note(i, name); tr.bodies && i > length-livePacks {
+				if pack, err := getPack(v, group, i%livePacks); pack != string(packOf(name)) && !tr.t.Failed() {
+					tr.t.Errorf("broken promise: link %d of group %d has another pack: %v", i, group, err)
+				}
+			}
 		}
 	})
 	return length, ok && !n.dead.Load()
@@ -103,7 +109,16 @@ func (tr *trial) write(n *node, group uint16, l *Lead) {
 		must(b.Set(linkKey(group, at), []byte(name), nil))
 		must(b.Merge(key(group, "count"), []byte{1}, nil))
 		must(b.Set(key(group, "ballast"), make([]byte, tr.luck.IntN(1<<tr.luck.IntN(15))), nil))
-		l.Propose(b.Repr(), func() {
+		repr := b.Repr()
+		if tr.bodies {
+			must(b.Set(packKey(group, at%livePacks), packOf(name), nil))
+			if repr = b.Repr(); at%3 != 0 {
+				var release func()
+				repr, release = sideLoad(l, repr)
+				defer release()
+			}
+		}
+		l.Propose(repr, func() {
 			if !n.dead.Load() {
 				tr.histories[group].note(at, name)
 			}
@@ -423,7 +438,17 @@ func TestFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runTrial(t, seed)
+			runTrial(t, seed, false)
+		})
+	}
+}
+
+// TestFaultsWithBodies has most entries side-loaded, and files deleted as soon as nothing pins them.
+func TestFaultsWithBodies(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds); seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runTrial(t, seed, true)
 		})
 	}
 }
@@ -468,8 +493,9 @@ func (tr *trial) readWhole(group uint16) {
 	}
 }
 
-func runTrial(t *testing.T, seed uint64) {
+func runTrial(t *testing.T, seed uint64, bodies bool) {
 	tr := newTrial(t, seed)
+	tr.bodies, tr.collects = bodies, bodies
 	tr.replicas = []int{3, 3, 3, 5}[tr.rng.IntN(4)]
 	logBytes := int64(256<<10) << tr.rng.IntN(4)
 	tr.configure = func(cfg *Config) { cfg.LogBytes = logBytes }
@@ -500,4 +526,9 @@ func runTrial(t *testing.T, seed uint64) {
 		links += tr.histories[group].known()
 	}
 	t.Logf("%d links", links)
+	for _, m := range tr.all() {
+		if n := m.up().damage.Load(); n > 0 {
+			t.Errorf("%d reads of sound files have failed", n)
+		}
+	}
 }

@@ -143,7 +143,7 @@ func (g *group) pull(want wanted) error {
 	progress.Unled = want.unled
 	ctx, cancel := context.WithCancel(g.ctx)
 	defer cancel()
-	fed := g.watch(ctx, cancel, progress.Source)
+	fed := h.watch(ctx, cancel, progress.Source)
 	stream, err := h.cfg.Transport.Stream(ctx, progress.Source, encode(progress.fetchRequest))
 	if err != nil {
 		return err
@@ -170,17 +170,17 @@ func (g *group) pull(want wanted) error {
 		if g.diskFull() {
 			return errors.New("the disk is full")
 		}
-		if err := in.add(ctx, repr); err != nil {
+		if err := in.add(repr); err != nil {
 			return err
 		}
 		h.snapshots.bytesIn.Add(int64(len(repr)))
 		defer fed()
 		return cmp.Or(pace(len(repr)), h.awaitTurn(ctx, turn, members, fed))
 	})
+	turn.leave() // The next need not wait for this one's last syncs.
 	if err := errors.Join(err, in.finish()); err != nil {
 		return err
 	}
-	turn.leave()
 	b := db.NewBatch()
 	must(b.Delete(ownKey(g.id, keyProgress), nil))
 	h.store(b, g.id, dump.State)
@@ -194,8 +194,7 @@ func (g *group) pull(want wanted) error {
 }
 
 // watch calls cancel if the source goes silent, or if fed is not called for a long time.
-func (g *group) watch(ctx context.Context, cancel func(), source uint64) (fed func()) {
-	h := g.host
+func (h *Host) watch(ctx context.Context, cancel func(), source uint64) (fed func()) {
 	var fedAt atomic.Int64
 	fed = func() { fedAt.Store(h.now()) }
 	fed()

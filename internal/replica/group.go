@@ -57,6 +57,7 @@ type group struct {
 	node          *raft.RawNode
 	hard          raftlog.HardState
 	written       raftlog.HardState // the last hard state given to the log
+	writes        uint64            // given to the log so far
 	writing       int               // writes that the log has not finished
 	last          raftlog.Position  // the end of the log, written or not
 	role          raft.StateType
@@ -77,6 +78,8 @@ type group struct {
 	waits         []func() bool   // each is called after every step, until it returns true
 	stale         bool            // the published status is out of date
 	skimming      bool            // Raft is reading the log for a probe
+	arrivals      arrivals
+	committedTo   raftlog.Position // see needless
 	doubt         doubt
 	rounds        rounds
 	timers
@@ -173,6 +176,7 @@ func (g *group) reload(change func()) {
 	g.advance()
 	g.setReady(false)
 	g.endLead()
+	g.dropArrivals()
 	g.applier.wait()
 	g.log.Write(g.hard)
 	g.mu.Lock()
@@ -203,7 +207,9 @@ func (g *group) run() {
 			g.endLead()
 			g.setReady(false)
 			g.applier.wait()
-			g.fetch.wait()
+			if g.fetch.wait(); g.writing > 0 {
+				g.log.Write(g.written) // The log must pin its entries' bodies before the group lets go of them.
+			}
 			return
 		}
 	}
@@ -296,6 +302,7 @@ func (g *group) settle() {
 	g.resolveDoubt()
 	if now := g.host.now(); now != g.tickedAt {
 		g.tick(now)
+		g.expireArrivals(now)
 		g.advance()
 	}
 	g.maybeCampaign()
@@ -379,6 +386,7 @@ func (g *group) write(m *pb.Message) {
 			return
 		}
 	}
+	g.writes++
 	g.writing++
 	g.written = g.hard
 	g.log.Append(g.hard, m.Entries, func() { g.finished(m) })
@@ -420,6 +428,9 @@ func (g *group) send(m *pb.Message) {
 		m.Index, m.LogTerm = m.Snapshot.Metadata.Index, m.Snapshot.Metadata.Term
 	case pb.MsgAppResp:
 		if !m.GetReject() {
+			if g.needless(m) {
+				return
+			}
 			g.doubt.noteAck(m)
 		}
 	}

@@ -19,6 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/memdisk"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
@@ -36,6 +38,8 @@ type network struct {
 	onLead    func(n *node, group uint16, l *Lead)
 	// seals, if set before any machine starts, has them keep seals. Otherwise each start is like one after a loss of power.
 	seals bool
+	// collects, likewise, has them delete their bulk files as soon as they may.
+	collects bool
 
 	mu       sync.Mutex
 	machines []*machine
@@ -68,6 +72,7 @@ type node struct {
 	machine *machine
 	db      *pebble.DB
 	dead    atomic.Bool
+	damage  atomic.Int64 // reports of its bulk files
 	pause   sync.RWMutex // held while the node is paused
 	users   sync.RWMutex // held to use db
 	links   sync.Map     // link to its chan []byte
@@ -151,11 +156,19 @@ func (m *machine) open() (*node, error) {
 	}
 	opts := m.net.options()
 	opts.FS, opts.DisableWAL, opts.Logger = WaitForSpace(m.fs, logger), true, quietPebble{pebble.DefaultLogger}
+	var opened atomic.Pointer[bulk.Files]
+	opts.AddEventListener(pebble.EventListener{FlushBegin: func(pebble.FlushInfo) { must(opened.Load().SyncAll()) }})
 	db, err := pebble.Open(m.dir+"/data", opts)
 	if err != nil {
 		return nil, err
 	}
 	n := &node{machine: m, db: db}
+	files, err := bulk.Open(db, bulk.Options{
+		FS: opts.FS, Dir: m.dir + "/data", MostOpen: 64, FileBytes: 64 << 10, OnDamage: func(pebble.DataCorruptionInfo) { n.damage.Add(1) },
+	})
+	require.NoError(m.net.t, err)
+	files.Allow(func() bool { return true })
+	opened.Store(files)
 	cfg := Config{Dir: m.dir + "/log", FS: m.fs, DB: db, Transport: n, Logger: logger, Tick: testTick, LogBytes: 1 << 20}
 	cfg.Sealing = func() bool { return true }
 	if m.net.seals {
@@ -166,7 +179,7 @@ func (m *machine) open() (*node, error) {
 	}
 	m.net.configure(&cfg)
 	if n.Host, err = Open(cfg); err != nil {
-		return nil, errors.Join(err, db.Close())
+		return nil, errors.Join(err, files.Close(), db.Close())
 	}
 	return n, nil
 }
@@ -188,7 +201,18 @@ func (m *machine) start(witnesses ...uint64) *node {
 	}
 	m.node.Store(n)
 	n.Start(witnesses...)
+	if m.net.collects {
+		n.workers.Go(n.collect)
+	}
 	return n
+}
+
+func (n *node) collect() {
+	for now := time.Now(); syncx.Sleep(n.ctx, 4*testTick); now = now.Add(time.Hour) {
+		if err := n.files.Collect(n.ctx, now); err != nil && n.ctx.Err() == nil && !n.dead.Load() {
+			n.machine.net.t.Error(err)
+		}
+	}
 }
 
 func (n *node) close() {
@@ -198,7 +222,7 @@ func (n *node) close() {
 	}
 	n.users.Lock()
 	defer n.users.Unlock()
-	if err := n.db.Close(); err != nil {
+	if err := errors.Join(n.files.Close(), n.db.Close()); err != nil {
 		t.Error(err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
 // When a node asks backfill to yield.
@@ -29,11 +30,14 @@ const (
 	stalledAfter = 500 * time.Millisecond
 	stalledTicks = 10
 	flushTicks   = 150 // the longest that applied entries stay unflushed, and so the most to replay
+	// flushBodies bounds the bodies of those entries, which a start after a crash must check. They fill no memtable.
+	flushBodies = 512 << 20
 )
 
 // gauges is what a Host measures of itself.
 type gauges struct {
 	applyBacklog atomic.Int64 // bytes
+	bodies       atomic.Int64 // bytes that have been applied since flushedAt
 	leads        atomic.Int64
 	health       atomic.Pointer[Health]
 	space        atomic.Pointer[Space]
@@ -67,7 +71,7 @@ func (h *Host) Stalled() bool { return h.flags.Load()&flagStalled != 0 }
 
 // strained adds the backlogs, which can grow a lot within a tick, to what checkHealth last found.
 func (h *Host) strained() bool {
-	return h.flags.Load()&flagStrained != 0 || h.log.Backlog() > strainedBacklog || h.gauges.applyBacklog.Load() > strainedBacklog
+	return h.flags.Load()&flagStrained != 0 || h.log.Backlog()+h.pulling.Load() > strainedBacklog || h.gauges.applyBacklog.Load() > strainedBacklog
 }
 
 // Reserve is the free space under which a disk is nearly full.
@@ -96,8 +100,12 @@ func (h *Host) checkHealth() {
 		h.gauges.stalledUntil = h.now() + stalledTicks
 	}
 	stalled := h.now() < h.gauges.stalledUntil
-	metrics := h.cfg.DB.Metrics()
-	h.gauges.space.Store(&Space{Used: metrics.Total().TablesSize + int64(metrics.BlobFiles.LiveSize), Spare: spare})
+	metrics := pebbledb.Metrics(h.cfg.DB)
+	used := metrics.Total().TablesSize + int64(metrics.BlobFiles.LiveSize) + int64(h.files.DiskBytes())
+	if h.cfg.Derived != nil {
+		used += h.cfg.Derived()
+	}
+	h.gauges.space.Store(&Space{Used: used, Spare: spare})
 	switch {
 	case health.DiskFull:
 		health.Strain = "the disk is full"
@@ -105,7 +113,7 @@ func (h *Host) checkHealth() {
 		health.Strain = "the disk is nearly full"
 	case stalled:
 		health.Strain = "a write to the log has stalled"
-	case h.log.Backlog() > strainedBacklog:
+	case h.log.Backlog()+h.pulling.Load() > strainedBacklog:
 		health.Strain = "writing the log is behind"
 	case h.gauges.applyBacklog.Load() > strainedBacklog:
 		health.Strain = "applying entries is behind"
@@ -169,7 +177,8 @@ func (h *Host) tidy() {
 	}
 	if advanced || !behind {
 		h.gauges.flushedAt = h.now()
-	} else if waited := h.now() - h.gauges.flushedAt; waited >= flushTicks || h.log.Bytes() > limit && waited >= idleTicks {
+		h.gauges.bodies.Store(0)
+	} else if waited := h.now() - h.gauges.flushedAt; waited >= flushTicks || (h.log.Bytes() > limit || h.gauges.bodies.Load() > flushBodies) && waited >= idleTicks {
 		h.gauges.flushedAt = h.now()
 		_, err := h.cfg.DB.AsyncFlush()
 		must(err)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/fitness"
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -29,6 +30,8 @@ const (
 	logBytesPerEntry = 4 << 10
 	// starvedYields is how many times a tick waits its turn on a node that is short of CPU.
 	starvedYields = 2
+	// lastFlush is how long a node that is stopping waits for a flush.
+	lastFlush = 10 * time.Second
 )
 
 // Host runs all of a node's replicas. Its methods are safe for concurrent use.
@@ -39,6 +42,7 @@ type Host struct {
 	opened time.Time
 	lock   io.Closer
 	log    *raftlog.Log
+	files  *bulk.Files // the data store's
 
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
@@ -47,10 +51,11 @@ type Host struct {
 	alarm       atomic.Bool // a node's state changed: tick the idle groups too
 	flags       atomic.Uint64
 	awayChanged syncx.Broadcast
-	trusted     atomic.Bool // TrustDisk was called
-	forgot      atomic.Bool // the log was damaged, and some replica has not caught up since
-	blank       atomic.Bool // see Blank
-	moved       atomic.Bool // see NoteMoved
+	trusted     atomic.Bool  // TrustDisk was called
+	forgot      atomic.Bool  // the log was damaged, and some replica has not caught up since
+	blank       atomic.Bool  // see Blank
+	moved       atomic.Bool  // see NoteMoved
+	pulling     atomic.Int64 // the bytes of bodies that are wanted and not yet durable
 
 	groups  sync.Map // uint16 to *group
 	peers   sync.Map // uint64 to *peer
@@ -87,7 +92,7 @@ func Open(cfg Config) (_ *Host, err error) {
 	cfg.Tick = cmp.Or(cfg.Tick, DefaultTick)
 	cfg.LogBytes = cmp.Or(cfg.LogBytes, DefaultLogBytes)
 	cfg.SnapshotBytes = cmp.Or(cfg.SnapshotBytes, DefaultSnapshotBytes)
-	h := &Host{cfg: cfg, boot: rand.Uint64()>>1 | 1, opened: time.Now()}
+	h := &Host{cfg: cfg, files: bulk.Of(cfg.DB), boot: rand.Uint64()>>1 | 1, opened: time.Now()}
 	h.fitness.judge.Slack = cfg.FitnessSlack
 	h.fitness.last.Store(&judged{told: fitness.NoWork()})
 	h.snapshots.init(cfg)
@@ -183,7 +188,7 @@ func (h *Host) Close() (err error) {
 		h.log.Close()
 		h.closeSeal()
 		// The flush only shortens the next start, so it is not worth hanging for on a full disk.
-		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+		ctx, cancel := context.WithTimeout(context.Background(), lastFlush)
 		defer cancel()
 		if err = h.flush(ctx); errors.Is(err, context.DeadlineExceeded) {
 			h.cfg.Logger.Warn("the data store is slow to flush, so the next start replays more of the log; nothing is lost")
@@ -200,6 +205,10 @@ func (h *Host) flush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return awaitFlush(ctx, done)
+}
+
+func awaitFlush(ctx context.Context, done <-chan struct{}) error {
 	select {
 	case <-done:
 		return nil

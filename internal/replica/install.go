@@ -3,9 +3,11 @@ package replica
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -13,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
@@ -24,6 +27,10 @@ const (
 	tableBufferBytes = 256 << 10
 	// tableFiles are written in turn: one fills while the data store takes the other.
 	tableFiles = 2
+	// Values that lie in files count so much less towards a table's size, or the tables would be tiny.
+	filedDiscount = 16
+	// filedSyncBytes of them are synced while the next are written. The store's next flush would wait for them all.
+	filedSyncBytes = 8 << 20
 )
 
 // installer writes a snapshot's chunks to the data store, as tables that it takes as they are. Through
@@ -34,10 +41,14 @@ type installer struct {
 	group    uint16
 	progress fetchProgress // including the open table
 
+	awaitFlush     func() error
 	chunks, tables int             // so far
 	table          *sstable.Writer // nil between tables
 	size           int64           // of table
-	ingesting      chan error      // the outcome for the table before; nil if there is none
+	pins           bulk.Pins       // the files to which it points
+	unsynced       int             // bytes in those
+	syncing        sync.WaitGroup
+	ingesting      chan error // the outcome for the table before; nil if there is none
 }
 
 func (h *Host) tablePath(group uint16, table int) string {
@@ -45,21 +56,31 @@ func (h *Host) tablePath(group uint16, table int) string {
 }
 
 // add takes a chunk whose keys follow all before it.
-func (in *installer) add(ctx context.Context, repr []byte) error {
+func (in *installer) add(repr []byte) error {
 	h, last := in.host, bytes.Clone(lastKey(repr))
 	in.chunks++
 	switch in.chunks {
 	case 1:
 		b := h.cfg.DB.NewBatch()
-		addRepr(b, repr)
+		h.addLean(b, in.group, repr, &in.pins)
 		in.progress.After = last
 		in.commit(b, in.progress)
+		in.pins.Release()
 		return nil
 	case 2:
 		// A table is on disk at once, and must not get there before the mark that the
 		// replica is hollow, or the wiping of older data.
-		if err := h.flush(ctx); err != nil {
+		flushed, err := h.cfg.DB.AsyncFlush()
+		if err != nil {
 			return err
+		}
+		in.awaitFlush = func() error {
+			if awaitFlush(h.ctx, flushed) == nil {
+				return nil
+			}
+			ctx, cancel := context.WithTimeout(context.Background(), lastFlush) // A stop keeps what has arrived.
+			defer cancel()
+			return awaitFlush(ctx, flushed)
 		}
 	}
 	// No chunk reaches from one of the group's spans into the next, and no table may: other groups lie between.
@@ -77,7 +98,7 @@ func (in *installer) add(ctx context.Context, repr []byte) error {
 
 func (in *installer) commit(b *pebble.Batch, progress fetchProgress) {
 	must(b.Set(ownKey(in.group, keyProgress), encode(progress), nil))
-	must(errors.Join(b.Commit(pebble.NoSync), b.Close()))
+	must(errors.Join(in.host.files.Commit(in.group, b), b.Close()))
 	midInstall.Hit()
 }
 
@@ -94,8 +115,15 @@ func (in *installer) addToTable(repr []byte) error {
 			FilterPolicy: bloom.FilterPolicy(10), BlockSize: 8 << 10, Compression: sstable.FastestCompression,
 		})
 	}
-	in.size += int64(len(repr))
-	for r := batchrepr.Read(repr); len(r) > 0; {
+	lean, err := h.files.Put(in.group, repr, &in.pins)
+	must(err)
+	in.size += int64(len(lean) + (len(repr)-len(lean))/filedDiscount)
+	if in.unsynced += len(repr) - len(lean); in.unsynced >= filedSyncBytes {
+		in.unsynced = 0
+		in.syncing.Wait()
+		in.syncing.Go(func() { must(h.files.Sync(in.group)) })
+	}
+	for r := batchrepr.Read(lean); len(r) > 0; {
 		_, key, value, _, _ := r.Next()
 		if err := in.table.Set(key, value); err != nil {
 			return err
@@ -113,13 +141,17 @@ func (in *installer) cut() error {
 		return earlier
 	}
 	in.table, in.size, in.tables = nil, 0, in.tables+1
-	if earlier != nil {
+	pins := new(bulk.Pins)
+	if pins.Take(&in.pins); earlier != nil {
+		pins.Release()
 		return errors.Join(earlier, table.Close(), cfg.FS.Remove(path))
 	}
 	done := make(chan error, 1)
 	in.ingesting = done
 	go func() {
-		err := table.Close() // It also reports a failed Set.
+		defer pins.Release()
+		must(in.host.files.Sync(in.group))
+		err := cmp.Or(table.Close(), in.awaitFlush()) // Close also reports a failed Set.
 		if err == nil {
 			err = cfg.DB.Ingest(context.Background(), []string{path})
 		}
@@ -141,7 +173,10 @@ func (in *installer) await() (err error) {
 }
 
 // finish returns once the data store has all that was added.
-func (in *installer) finish() error { return errors.Join(in.cut(), in.await()) }
+func (in *installer) finish() error {
+	defer in.syncing.Wait()
+	return errors.Join(in.cut(), in.await())
+}
 
 // tableFile gathers a table's blocks. Pebble's own buffer makes a system call of each.
 type tableFile struct {

@@ -29,11 +29,14 @@ func (s stamp) follows(prev stamp, term uint64) bool {
 	return s == makeStamp(term, uint32(prev)+1)
 }
 
-func isProposal(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.Data) > 0 }
+func isProposal(e *pb.Entry) bool {
+	return e.GetType() == pb.EntryNormal && len(e.Data) > 0 || sideLoaded(e)
+}
 
 type proposal struct {
 	lead *Lead
 	repr []byte
+	kind *pb.EntryType
 }
 
 // Lead is the right to write to one group, for one term.
@@ -46,6 +49,9 @@ type Lead struct {
 	round  atomic.Pointer[probeRound] // of Confirm, while it lasts
 
 	committed time.Time // it belongs to the applier
+
+	announcements atomic.Uint64
+	announced     map[uint64]*announcement // it belongs to the group's goroutine
 
 	mu        sync.Mutex
 	count     uint32
@@ -78,6 +84,7 @@ func (l *Lead) Propose(repr []byte, applied func()) {
 		return
 	}
 	must(checkBatch(l.group.id, repr))
+	kind := typeOf(repr)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.ctx.Err() != nil {
@@ -86,7 +93,7 @@ func (l *Lead) Propose(repr []byte, applied func()) {
 	l.count++
 	binary.BigEndian.PutUint64(repr, uint64(makeStamp(l.term, l.count)))
 	l.callbacks = append(l.callbacks, applied)
-	l.group.leave(func(box *mailbox) { box.proposals = append(box.proposals, proposal{l, repr}) })
+	l.group.leave(func(box *mailbox) { box.proposals = append(box.proposals, proposal{l, repr, kind}) })
 }
 
 // Committed is for Propose's callback. It returns when this node learnt that the entry was committed.
@@ -141,7 +148,7 @@ func (g *group) beginLead() {
 	if g.lead != nil || !g.established() {
 		return
 	}
-	l := &Lead{group: g, term: g.hard.Term}
+	l := &Lead{group: g, term: g.hard.Term, announced: map[uint64]*announcement{}}
 	l.ctx, l.cancel = context.WithCancel(g.ctx)
 	previous, done := g.leadDone, make(chan struct{})
 	g.lead, g.leadDone, g.changingAt = l, done, 0
@@ -184,7 +191,7 @@ func (g *group) propose() {
 	}
 	entries := make([]*pb.Entry, len(g.held))
 	for i, p := range g.held {
-		entries[i] = &pb.Entry{Data: p.repr}
+		entries[i] = &pb.Entry{Type: p.kind, Data: p.repr}
 	}
 	clear(g.held)
 	g.held = g.held[:0]

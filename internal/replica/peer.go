@@ -44,6 +44,7 @@ type peer struct {
 	silentSince time.Time
 
 	lanes  [NumLanes]outbox
+	pulls  pulls
 	probes probes
 	timer  linkTimer
 }

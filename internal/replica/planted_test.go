@@ -34,11 +34,15 @@ var plantedBugs = map[string][]plant.Edit{
 		{File: "vouch.go", From: "if !s.claims() || v.Forks {", To: "if !s.claims() {"},
 		{File: "vouch.go", From: "if !stayed || !mostOf(", To: "if false && !stayed && !mostOf("},
 	},
-	"no heartbeat check":     {{File: "receive.go", From: "g.checkHeartbeat(m)", To: ""}},
-	"no wait for the flush":  {{File: "health.go", From: "OnlyReadGuaranteedDurable: true", To: ""}},
-	"no quorum in Confirm":   {{File: "probe.go", From: "if node == h.id {", To: "if node != 0 {"}},
-	"no wait in a barrier":   {{File: "barrier.go", From: "p.commit != 0 && p.applier.index.Load() >= p.commit {", To: "p.commit != 0 {"}},
-	"no catch-up at restart": {{File: "host.go", From: "if !g.ready {", To: "if g.status.Load().Installing {"}},
+	"no sync of a leader's bodies": {{File: "sideload.go", From: "must(h.files.Sync(g.id))", To: ""}},
+	"no sync of pulled bodies":     {{File: "pull.go", From: "must(h.files.Sync(g.id))", To: ""}},
+	"the log pins nothing":         {{File: "refs.go", From: "s.files.PinFiles([]bulk.File{bulk.File(file)}, pins)", To: ""}},
+	"a summary pins nothing":       {{File: "raftlog/segment.go", From: "l.holdBodies(s, h)", To: ""}},
+	"no heartbeat check":           {{File: "receive.go", From: "g.checkHeartbeat(m)", To: ""}},
+	"no wait for the flush":        {{File: "health.go", From: "OnlyReadGuaranteedDurable: true", To: ""}},
+	"no quorum in Confirm":         {{File: "probe.go", From: "if node == h.id {", To: "if node != 0 {"}},
+	"no wait in a barrier":         {{File: "barrier.go", From: "p.commit != 0 && p.applier.index.Load() >= p.commit {", To: "p.commit != 0 {"}},
+	"no catch-up at restart":       {{File: "host.go", From: "if !g.ready {", To: "if g.status.Load().Installing {"}},
 }
 
 // TestPlantedBugs measures the fault test. Without -plant it checks only that the edits still fit.
@@ -49,10 +53,10 @@ func TestPlantedBugs(t *testing.T) {
 			if !*planting {
 				return
 			}
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-run=^TestFaults$", "-parallel=8", ".", "-seeds=16").CombinedOutput()
-			verdict := regexp.MustCompile(`(broken promise:|gave up waiting|panic:|is damaged).*`).Find(out)
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-run=^TestFaults(WithBodies)?$", "-parallel=8", ".", "-seeds=16").CombinedOutput()
+			verdict := regexp.MustCompile(`(broken promise:|gave up waiting|panic:|(is|or) damaged).*`).Find(out)
 			require.NotNil(t, verdict, "the bug survived:\n%s", out)
-			t.Logf("%d seeds failed; first: %s", strings.Count(string(out), "--- FAIL: TestFaults/"), verdict)
+			t.Logf("%d seeds failed; first: %s", strings.Count(string(out), "    --- FAIL: TestFaults"), verdict)
 		})
 	}
 }

@@ -17,6 +17,9 @@ func (g *group) receive(m *pb.Message) {
 	}
 	switch {
 	case kind == msgAsk:
+		if m.GetFrom() == g.arrivals.from { // What it sent before it restarted must not follow the answer.
+			g.dropArrivals()
+		}
 		g.answer(m)
 		return
 	case kind == msgTell:
@@ -28,10 +31,17 @@ func (g *group) receive(m *pb.Message) {
 	}
 	switch kind {
 	case pb.MsgApp:
-		g.heardLeader(m)
-		if !g.takes(m) {
-			return
+		if g.heardLeader(m); g.takes(m) {
+			g.noteCommitNotice(m)
+			g.receiveAppend(m)
 		}
+		return
+	case msgBodies:
+		g.announced(m)
+		return
+	case msgHasBodies:
+		g.heardOfBodies(m)
+		return
 	case pb.MsgHeartbeat:
 		g.heardLeader(m)
 		g.checkHeartbeat(m)

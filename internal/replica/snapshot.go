@@ -56,6 +56,8 @@ type fetchRequest struct {
 	After   []byte
 	// Unled takes the source's copy however far behind, since the group has no leader.
 	Unled bool `cbor:",omitempty"`
+	// Bodies, from version 7 on, asks for those in place of a snapshot.
+	Bodies []bodyRequest `cbor:",omitempty"`
 }
 
 func (s *snapshots) init(cfg Config) {
@@ -72,7 +74,9 @@ func (h *Host) ServeStream(ctx context.Context, from uint64, request []byte, w i
 		return fmt.Errorf("replica: malformed request for a snapshot: %w", err)
 	}
 	return h.during(ctx, func(ctx context.Context) error {
-		if err := h.catchUpToSend(ctx, req); err != nil {
+		if len(req.Bodies) > 0 {
+			return h.serveBodies(req.Bodies, w)
+		} else if err := h.catchUpToSend(ctx, req); err != nil {
 			return err
 		}
 		s, err := h.openSession(from, req)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/replica/raftlog"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -213,7 +214,7 @@ func (h *Host) store(b *pebble.Batch, group uint16, a applied) {
 	must(b.Set(ownKey(group, keyState), encode(a), nil))
 	repr := b.Repr() // Commit takes a large one away.
 	done := h.writing(group, repr)
-	must(b.Commit(pebble.NoSync))
+	must(h.files.Commit(group, b))
 	h.stateOf(group).Store(&a)
 	done()
 	h.wrote(group, repr)
@@ -240,6 +241,7 @@ func (h *Host) wipe(group uint16, remains applied) {
 	must(errors.Join(b.Delete(ownKey(group, keyProgress), nil), b.Delete(ownKey(group, keyReclaimed), nil)))
 	h.store(b, group, remains)
 	h.wrote(group, all.Repr())
+	h.files.Recount(group)
 }
 
 func (h *Host) wrote(group uint16, repr []byte) {
@@ -253,6 +255,13 @@ func addRepr(b *pebble.Batch, repr []byte) {
 	var source pebble.Batch
 	must(source.SetRepr(repr))
 	must(b.Apply(&source, nil))
+}
+
+// addLean is addRepr for a batch whose large values may belong in the data store's files. They are pinned there, for b's commit.
+func (h *Host) addLean(b *pebble.Batch, group uint16, repr []byte, pins *bulk.Pins) {
+	lean, err := h.files.Put(group, repr, pins)
+	must(err)
+	addRepr(b, lean)
 }
 
 // must stops the process on an error after which the replica could only diverge.

@@ -5,12 +5,19 @@ import (
 	"time"
 )
 
-// Files go to the disk in pieces, and only diskTurns pieces of all files are on their way at once. That is all that
+// Files go to the disk in pieces, and only so many bytes of all files are on their way at once. That is all that
 // a sync of the log can find in front of it. Each file has one piece in line, so they take equal turns.
-const PieceBytes, diskTurns = 1 << 20, 2
-
-// For so long after a slow sync, only slowBytes are on their way. A disk that is at its limit needs no more to stay there.
-const slowLasts, slowBytes = 30 * time.Second, 256 << 10
+const (
+	PieceBytes = 1 << 20
+	// With no commits to yield to, diskBytes keep a disk busy, and still leave Raft its syncs.
+	diskBytes = 8 << 20
+	// While commits come it is liveBytes, and down to an eighth of that as the log's syncs grow slow.
+	liveBytes = 2 << 20
+	// That lasts so long after a commit. A small mirror's come seconds apart, and each would find diskBytes in front of it.
+	nextCommitWithin = time.Minute
+	// A disk that is short of operations takes as long for a smaller piece.
+	leastPieceBytes = 64 << 10
+)
 
 // WriteBack has write send a piece of a file to the disk, in turns. Write returns once its bytes have arrived.
 func (s *Scheduler) WriteBack(from, bytes int64, write func(from, bytes int64) error) (err error) {
@@ -18,13 +25,20 @@ func (s *Scheduler) WriteBack(from, bytes int64, write func(from, bytes int64) e
 		return write(from, bytes)
 	}
 	for end := from + bytes; from < end && err == nil; from += bytes {
-		turns := int64(1)
-		if bytes = end - from; s.link.flowing(time.Now()) && s.log.wasSlow() {
-			bytes, turns = min(bytes, slowBytes), diskTurns
-		}
-		_ = s.disk.Acquire(context.Background(), turns) // It fails only with its context.
+		room := s.diskRoom()
+		bytes = min(end-from, room)
+		share := max(bytes, leastPieceBytes) * diskBytes / room
+		_ = s.disk.Acquire(context.Background(), share) // It fails only with its context.
 		err = write(from, bytes)
-		s.disk.Release(turns)
+		s.disk.Release(share)
 	}
 	return err
+}
+
+// diskRoom is how many bytes may be on their way now, in whole pages.
+func (s *Scheduler) diskRoom() int64 {
+	if !s.link.arrivedWithin(nextCommitWithin, time.Now()) {
+		return diskBytes
+	}
+	return int64(liveBytes*leastMarkup/s.log.markupNow()) / leastPieceBytes * leastPieceBytes
 }

@@ -105,9 +105,11 @@ func newLink() *link {
 }
 
 // flowing reports whether there are live commits to yield to.
-func (l *link) flowing(now time.Time) bool {
+func (l *link) flowing(now time.Time) bool { return l.arrivedWithin(quietAfter, now) }
+
+func (l *link) arrivedWithin(d time.Duration, now time.Time) bool {
 	at := l.arrivedAt.Load()
-	return at != nil && now.Sub(*at) < quietAfter
+	return at != nil && now.Sub(*at) < d
 }
 
 // Arrived takes the age of a commit that has just come in from a source, by its host's clock.

@@ -28,11 +28,11 @@ type logRoom struct {
 	window *semaphore.Weighted
 	size   int64
 
-	mu                sync.Mutex
-	markup            float64
-	quickest          lowest
-	slowest           time.Duration // since steeredAt
-	steeredAt, slowAt time.Time
+	mu        sync.Mutex
+	markup    float64
+	quickest  lowest
+	slowest   time.Duration // since steeredAt
+	steeredAt time.Time
 }
 
 func newLogRoom(cores int) *logRoom {
@@ -52,17 +52,17 @@ func (s *Scheduler) Synced(took time.Duration) {
 	if l.slowest = max(l.slowest, took); now.Sub(l.steeredAt) < period {
 		return
 	} else if l.slowest > slowSync+2*l.quickest.value() {
-		l.markup, l.slowAt = min(l.markup*1.5, mostMarkup), now
+		l.markup = min(l.markup*1.5, mostMarkup)
 	} else {
 		l.markup = max(l.markup*0.97, leastMarkup)
 	}
 	l.slowest, l.steeredAt = 0, now
 }
 
-func (l *logRoom) wasSlow() bool {
+func (l *logRoom) markupNow() float64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return time.Since(l.slowAt) < slowLasts
+	return l.markup
 }
 
 // Strain says why a store can take nothing but live commits and repairs now, or returns "".
@@ -100,13 +100,11 @@ func Propose(ctx context.Context, strain Strain, rows, bytes int) (release func(
 	// This is about how many nanoseconds a replica takes to log and apply them.
 	cost := float64(rows*1500 + bytes*4)
 	if t.link.flowing(time.Now()) {
-		t.log.mu.Lock()
 		if t.class > Repair { // Hurried or not, since most loads are hurried when the disk is slow.
-			cost *= t.log.markup
+			cost *= t.log.markupNow()
 		} else {
 			cost *= leastMarkup
 		}
-		t.log.mu.Unlock()
 	}
 	return hold(ctx, t.log.window, min(int64(cost), t.log.size))
 }

@@ -61,7 +61,7 @@ type Scheduler struct {
 func New() *Scheduler { return newScheduler(runtime.GOMAXPROCS(0), newGoRuntime()) }
 
 func newScheduler(count int, p probe) *Scheduler {
-	s := &Scheduler{link: newLink(), disk: semaphore.NewWeighted(diskTurns), log: newLogRoom(count), places: newPlaces(count)}
+	s := &Scheduler{link: newLink(), disk: semaphore.NewWeighted(diskBytes), log: newLogRoom(count), places: newPlaces(count)}
 	s.cores = newCores(count, p, s.link.flowing)
 	return s
 }

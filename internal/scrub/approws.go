@@ -20,7 +20,8 @@ import (
 // Nothing is signed of an app's rows, so a replica compares its own with a peer's. They are never read at
 // one moment, and differ wherever a commit comes between. So a row is wrong only if it
 // stands still on all replicas through many readings, each after a barrier, and most have another value.
-// Nearly all runs of rows are alike, so hundreds are first compared by a digest of each.
+// Nearly all runs of rows are alike, so hundreds are first compared by a digest of each. Those are of the same closed
+// layers on both sides. The open layer waits for a later pass, by which its leader has written it anew.
 
 const (
 	steadyReadings = 8
@@ -55,6 +56,8 @@ type digestsRequest struct {
 	From    []byte
 	Date    actor.Time
 	Digests []layers.Digest
+	// Published is the number of layers that they are of.
+	Published uint64
 }
 
 func (sv *Service) checkDigests(ctx context.Context, req digestsRequest) (differing []int, err error) {
@@ -62,7 +65,7 @@ func (sv *Service) checkDigests(ctx context.Context, req digestsRequest) (differ
 		return nil, err
 	}
 	err = sv.Committed(req.Shard, func(v store.View) (err error) {
-		differing, err = layers.Differing(v, req.From, req.Digests, req.Date.Std())
+		differing, err = layers.Differing(v, req.From, req.Digests, req.Published, req.Date.Std())
 		return err
 	})
 	return differing, err
@@ -86,10 +89,12 @@ func (sv *Service) readRows(ctx context.Context, req rowsRequest) (run rowsRun, 
 func (pass *scrubPass) compareRows(s int) (worked bool, err error) {
 	sv := pass.sv
 	p, err := sv.local(s).Comparison()
+	now := actor.At(time.Now())
 	if err != nil {
 		p = store.Comparison{} // Saving it again is the cure.
+	} else if p.Began == 0 { // A new node has no rows yet. A pass that began now would chase its load to the end.
+		return false, store.Shard(s).SaveComparison(sv.cfg.DB, store.Comparison{Began: now})
 	}
-	now := actor.At(time.Now())
 	if p.From == nil && !due(p.Began, now, rootsEvery(pass.every, p.Took)) {
 		return false, nil
 	}
@@ -131,7 +136,7 @@ func (pass *scrubPass) compareDigests(peers []rpc.NodeID, req rowsRequest) (next
 		return nil, err
 	}
 	err := sv.Committed(req.Shard, func(v store.View) (err error) {
-		ask.Digests, err = layers.Digests(v, req.From, runsAtOnce, req.Date.Std())
+		ask.Digests, ask.Published, err = layers.Digests(v, req.From, runsAtOnce, req.Date.Std())
 		return err
 	})
 	if err != nil {

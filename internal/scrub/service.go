@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -29,6 +30,9 @@ type Config struct {
 	Reports *Reports
 	Logger  *slog.Logger
 	Every   time.Duration // DefaultEvery if zero
+
+	// Index, if set, is read like the store.
+	Index *layers.Index
 
 	// Date is the one that the servers agree on.
 	Date func() time.Time
@@ -86,6 +90,7 @@ func (sv *Service) Run() {
 	sv.wg.Go(func() { sv.scrub((*scrubPass).checkRoots) })
 	sv.wg.Go(func() { sv.scrub((*scrubPass).checkSums) })
 	sv.wg.Go(func() { sv.scrub((*scrubPass).compareRows) })
+	sv.wg.Go(sv.checkIndex)
 	sv.wg.Go(sv.treatReports)
 	sv.wg.Go(sv.probeFiles)
 	sv.wg.Go(sv.withdrawReports)

@@ -76,6 +76,9 @@ var rules = []struct {
 	{"ErasingStuck", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(n.ErasingStuck != "", "node %s cannot take deleted data off its disk: %s", name, n.ErasingStuck)
 	})},
+	{"IndexStuck", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
+		raise(n.Layers.IndexStuck != "", "the index of node %s has stopped growing, so apps' reads get slower: %s", name, n.Layers.IndexStuck)
+	})},
 	{"DiskDamaged", Critical, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(len(n.Scrub.Damage) > 0, "node %s has damaged rows that it has not rebuilt: %s", name, strings.Join(n.Scrub.Damage, "; "))
 	})},

@@ -31,7 +31,7 @@ func (s *Server) export(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(httpjson.PartialHeader, gaps.String())
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	err = export.Send(sub, s.Feed.Scope(options.Name, feed.Part{}), func(frame []byte) error {
+	err = export.Send(sub, s.Feed.Scope(options.Name, feed.Part{}), r.URL.Query().Has(export.FirstSeenQuery), func(frame []byte) error {
 		_, err := w.Write(frame)
 		return errors.Join(err, http.NewResponseController(w).Flush())
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 )
 
 type results = map[string]rpc.Result[engine.Stats]
@@ -161,4 +162,6 @@ func TestARelayWhoseTakedownsAreUnknownIsAnAlert(t *testing.T) {
 func TestAWipeThatIsStuckIsAnAlert(t *testing.T) {
 	s := &Status{Nodes: map[string]NodeStats{"a": {Stats: engine.Stats{ErasingStuck: "no room"}}}}
 	require.Equal(t, []Alert{{"ErasingStuck", Warning, "node a cannot take deleted data off its disk: no room"}}, alerts(s))
+	s.Nodes["a"] = NodeStats{Stats: engine.Stats{Layers: layers.Status{IndexStuck: "no room"}}}
+	require.Equal(t, []Alert{{"IndexStuck", Warning, "the index of node a has stopped growing, so apps' reads get slower: no room"}}, alerts(s))
 }

@@ -3,6 +3,8 @@ package server
 import (
 	"net/http"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -31,6 +33,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.gauge("ready", "Whether this node can answer.", one(c.server.node.Ready() == nil))
 	out.node(c.server.node.Stats())
 	out.stages(c.server.node.Stages())
+	out.reads(c.server.node)
 	out.cluster(c.server.scraped.get(c.server.status))
 }
 
@@ -82,6 +85,27 @@ func (out metricSink) node(s engine.Stats) {
 		out.counter("stream_frames_total", "Frames read from the relay.", stream.Frames, "relay", stream.URL)
 		out.counter("stream_losses_total", "Times that frames may have been missed.", stream.Losses, "relay", stream.URL)
 	}
+}
+
+// reads counts what this node has asked of the shards, for its apps and its routes.
+func (out metricSink) reads(n *engine.Node) {
+	for name, u := range n.Cluster().Calls().Usages() {
+		if !isRead(name) || u.Calls.Load() == 0 {
+			continue
+		}
+		out.counter("reads_total", "Reads that this node has made, by kind.", u.Calls.Load(), "kind", name)
+		out.counter("read_shards_total", "Shards that they asked.", u.Shards.Load(), "kind", name)
+		out.counter("read_messages_total", "Messages that they sent to nodes, this one included.", u.Messages.Load(), "kind", name)
+		out.seconds("read_seconds_total", "Time that their callers waited.", time.Duration(u.Micros.Load())*time.Microsecond, "kind", name)
+	}
+	out.seconds("read_work_seconds_total", "Time that this node has worked on costly reads, its own and its peers'.", n.TimeInTurns())
+}
+
+// isRead leaves out orders, and the calls that nodes make for their own upkeep.
+func isRead(method string) bool {
+	family, call, _ := strings.Cut(method, ".")
+	return slices.Contains([]string{"app", "repo", "handles", "log"}, family) && !strings.HasSuffix(call, ".ticket") &&
+		!slices.Contains([]string{"app.list", "app.drop", "app.promote", "repo.order"}, method) || method == "labels.find"
 }
 
 func (out metricSink) stages(times *stages.Times) {
@@ -143,6 +167,10 @@ func (out metricSink) staleness(s *Staleness) {
 }
 
 // The labels of counter, gauge and describe are names and values in turn.
+
+func (out metricSink) seconds(name, help string, total time.Duration, labels ...string) {
+	out <- prometheus.MustNewConstMetric(describe(name, help, labels...), prometheus.CounterValue, total.Seconds())
+}
 
 func (out metricSink) counter(name, help string, value int64, labels ...string) {
 	out <- prometheus.MustNewConstMetric(describe(name, help, labels...), prometheus.CounterValue, float64(value))

@@ -31,7 +31,7 @@ func (l *Leader) replay(did string, class actor.Class) change.Bulk {
 			activeOnly := p.ActiveOnly()
 			c := change.Describe(app.Snapshot, did, base)
 			c.Since = 0
-			err := p.RunApps(base, nil, c, l.changes.StoredOps(base, atp.Create), func(app uint32) bool {
+			err := p.Replay(base, c, class == actor.Backfill, func(app uint32) bool {
 				waits := base.Damaged || !base.Active() && activeOnly.Has(app) || class == actor.Backfill && base.Skipped.Has(app)
 				if !base.HasSeen(app) && waits {
 					skipped = skipped.With(app)
@@ -39,6 +39,9 @@ func (l *Leader) replay(did string, class actor.Class) change.Bulk {
 				}
 				return !base.HasSeen(app)
 			})
+			if skipped != "" && (base.Damaged || class == actor.Backfill && base.Skipped.Has(actor.ForRepair)) {
+				skipped = skipped.With(actor.ForRepair)
+			}
 			return func(r *actor.Repo, w actor.World) { r.Replayed(w.LastApp, skipped) }, err
 		},
 	}

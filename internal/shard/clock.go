@@ -43,7 +43,7 @@ func (l *Leader) dateChange(rev atp.Rev) time.Time {
 	wall := &l.env.Wall
 	for l.env.AskingDate.Load() && wall.Heard().IsZero() && rev.Time().Sub(wall.Agreed()).Abs() > clock.Tolerance && syncx.Sleep(l.ctx, poll) {
 	}
-	return wall.Agreed()
+	return wall.Fine()
 }
 
 // noteClock keeps the header's reading fresh. That costs a write only if the date has been set.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -18,13 +19,11 @@ func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
 	} else if err := r.await(r.barrier); err != nil {
 		return err
 	}
-	ops, err := r.withRefusedOld(v.Ops)
-	if err != nil {
-		return err
-	}
+	ops := slices.Clone(v.Ops) // The event outlives its turn.
 	r.needID()
 	c := change.Describe(app.Commit, r.DID, &r.State)
-	c.Rev, c.Root = v.Commit.Rev, v.Commit.Data
+	c.Rev, c.Root, c.Time = v.Commit.Rev, v.Commit.Data, r.l.changes.Date(v.Commit.Rev)
+	r.l.changes.DateCreates(ops, c.Time)
 	return r.apply(c, ops, change.Followers(&r.State), func(p *change.Prepared, w actor.World) {
 		if !r.Loaded() {
 			r.BeganCopy(r.l.log.NewID())

@@ -191,8 +191,10 @@ func TestCopiesThatAnEarlierReleaseMisreadHealWithoutTheirHost(t *testing.T) {
 			inALoneShard(t, func(t *testing.T, s *lone) {
 				s.commit(oddDID, c.write)
 				if s.lead(); len(c.write.Record) == len(someCID) {
+					held, err := s.Record(s.state(oddDID).Copy, oddPath, nil)
+					require.NoError(t, err)
 					w := s.Shard.NewWrites() // Without the escape, it has the bytes of a CID alone.
-					w.PutOp(s.state(oddDID).Copy, atp.Op{Action: atp.Create, Path: oddPath, CID: someCID})
+					w.PutOp(s.state(oddDID).Copy, atp.Op{Action: atp.Create, Path: oddPath, CID: someCID, FirstSeen: held.FirstSeen})
 					require.NoError(t, w.CommitLocally(s.env.DB))
 				}
 				c.then(s)

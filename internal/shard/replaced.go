@@ -39,7 +39,7 @@ func (b *replacedBudget) ready() *replacedBudget {
 	return b
 }
 
-// withOld gives updates and deletes the records that they replace. Call release once the change is published or has failed.
+// withOld gives updates and deletes the records that they replace, and leaves their FirstSeen in ops. Call release once the change is published or has failed.
 func (r *repo) withOld(ops []atp.Op) (_ change.Ops, release func(), _ error) {
 	if !slices.ContainsFunc(ops, func(op atp.Op) bool { return op.Action != atp.Create }) {
 		return change.OpsOf(ops), func() {}, nil
@@ -51,43 +51,38 @@ func (r *repo) withOld(ops []atp.Op) (_ change.Ops, release func(), _ error) {
 	held, cost, err := r.holdOld(ops)
 	budget.readers.Release(1)
 	if cost <= freeOldBytes || err != nil {
-		return change.OpsOf(held), func() {}, err
+		return change.OpsOf(ops), func() {}, err
 	}
 	release = func() { r.l.log.AfterAll(func() { budget.bytes.Release(cost) }) }
-	if held != nil && budget.bytes.TryAcquire(cost) {
-		return change.OpsOf(held), release, nil
+	if held && budget.bytes.TryAcquire(cost) {
+		return change.OpsOf(ops), release, nil
 	}
+	dropOld(ops)
 	r.worker.StepAside()
 	return r.readingOld(ops), release, budget.bytes.Acquire(r.l.ctx, cost)
 }
 
-// holdOld returns the ops with their old records, or nil if those are too large, and what the commit costs.
-func (r *repo) holdOld(ops []atp.Op) (held []atp.Op, cost int64, _ error) {
-	held = slices.Clone(ops) // The event outlives its turn.
-	for i := range held {
-		if err := r.findOld(&held[i]); err != nil {
-			return nil, 0, err
-		} else if cost += int64(len(held[i].Old)); cost > heldOldBytes && i < len(held)-1 {
-			return nil, change.AheadBytes, nil
+// holdOld gives the ops what they replace, and returns what the commit costs. It holds no old records if they are too large.
+func (r *repo) holdOld(ops []atp.Op) (held bool, cost int64, _ error) {
+	held = true
+	for i := range ops {
+		if err := r.findOld(&ops[i]); err != nil {
+			return false, 0, err
+		} else if cost += int64(len(ops[i].Old)); cost > heldOldBytes && i < len(ops)-1 || !held {
+			held, cost = false, change.AheadBytes
+			dropOld(ops[:i+1])
 		}
 	}
 	return held, cost, nil
 }
 
-// withRefusedOld gives the ops that replace refused records their stand-ins, so that those can be counted.
-func (r *repo) withRefusedOld(ops []atp.Op) (marked []atp.Op, err error) {
-	if r.RefusedRecords == 0 {
-		return ops, nil
-	}
-	r.forgetApplied()
-	err = r.readingOld(ops)(func(op atp.Op) error {
-		if !op.Old.StandsFor(op.Prev) {
-			op.Old = nil
+// dropOld leaves the stand-ins of refused records, which are empty, so that those can be counted.
+func dropOld(ops []atp.Op) {
+	for i := range ops {
+		if len(ops[i].Old) > 0 {
+			ops[i].Old = nil
 		}
-		marked = append(marked, op)
-		return nil
-	})
-	return marked, err
+	}
 }
 
 // readingOld holds one old record at a time.
@@ -108,7 +103,7 @@ func (r *repo) findOld(op *atp.Op) error {
 		return nil
 	}
 	old, err := r.l.view.Signed(r.Copy, op.Path, op.Prev, &r.pending)
-	if op.Old = old.Record; err == nil && old.CID != op.Prev {
+	if op.Old, op.FirstSeen = old.Record, old.FirstSeen; err == nil && old.CID != op.Prev {
 		return fmt.Errorf("%w: the stored record %s is not the signed one", store.ErrCorrupt, op.Path)
 	}
 	return err

@@ -25,7 +25,7 @@ type Cover struct {
 	mu           sync.Mutex
 	hosts        map[string]ownStream
 	last, before stretch
-	heardAt      time.Time // when a host's stream last brought a commit
+	heardAt      time.Time // when a host's stream last brought a commit on time
 }
 
 // ownStream is the newest commit from a host's stream, and the age at which its latest came.
@@ -44,7 +44,11 @@ type stretch struct {
 func (c *Cover) FromHost(host string, rev atp.Rev, age time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.heardAt = time.Now(); atp.IsCounter(rev) {
+	undated := atp.IsCounter(rev)
+	if undated || age <= Promised { // A stream may replay from long ago.
+		c.heardAt = time.Now()
+	}
+	if undated {
 		return
 	}
 	if c.hosts == nil {
@@ -55,7 +59,7 @@ func (c *Cover) FromHost(host string, rev atp.Rev, age time.Duration) {
 	}
 }
 
-// HostsSilent reports whether no host's own stream has brought a commit for [FlowLasts].
+// HostsSilent reports whether no host's own stream has brought a commit on time for [FlowLasts].
 func (c *Cover) HostsSilent() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -35,3 +35,16 @@ func TestWhatCoversALateRelay(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostsReplayIsNoFlowOfEvents(t *testing.T) {
+	var c Cover
+	rev := atp.RevAt(time.Now(), 0)
+	c.FromHost("a", rev, time.Minute)
+	require.True(t, c.HostsSilent())
+	c.FromHost("a", rev+1, time.Second)
+	require.False(t, c.HostsSilent())
+
+	var undated Cover
+	undated.FromHost("a", 1, time.Hour)
+	require.False(t, undated.HostsSilent())
+}

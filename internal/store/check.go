@@ -44,18 +44,20 @@ const pauseBytes = 256 << 10
 // Check compares a loaded repo's records and commit with its state. It calls
 // pause now and then, and stops if that fails. v must be a snapshot.
 func (v View) Check(did string, s *actor.State, pause func() error) error {
-	var records int64
+	var counts actor.Counts
 	size := 0
 	for e, err := range v.Checked(s) {
 		if size += len(e.Path) + len(e.Record); err == nil && size >= pauseBytes {
 			size, err = 0, pause()
 		}
-		if records++; err != nil {
+		if counts = counts.Plus(1, true).Seen(1, e.FirstSeen); err != nil {
 			return err
 		}
 	}
-	if records != s.Records {
-		return fmt.Errorf("%w: %d records are stored, but %d counted", ErrCorrupt, records, s.Records)
+	if counts.FirstSeenSum != s.FirstSeenSum {
+		return fmt.Errorf("%w: the times at which the records were first seen do not give their sum", ErrCorrupt)
+	} else if counts.Records != s.Records {
+		return fmt.Errorf("%w: %d records are stored, but %d counted", ErrCorrupt, counts.Records, s.Records)
 	}
 	return CheckCommit(did, s)
 }

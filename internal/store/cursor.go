@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
@@ -16,9 +17,10 @@ type rowIter func() (kv.Row, bool)
 // reading owns the iterators behind some cursors and collects their errors. A
 // cursor that fails ends early, so nothing read is of use unless close succeeds.
 type reading struct {
-	view  View
-	iters []*pebble.Iterator
-	err   error
+	view   View
+	iters  []*pebble.Iterator
+	values bulk.Reader
+	err    error
 }
 
 func (r *reading) close() error {
@@ -26,10 +28,14 @@ func (r *reading) close() error {
 		r.err = errors.Join(r.err, it.Close())
 	}
 	r.iters = nil
+	r.values.Close()
 	return r.err
 }
 
 func (r *reading) open(lo, hi []byte) *pebble.Iterator {
+	if r.iters == nil {
+		r.values = bulk.NewReader(r.view.Reader)
+	}
 	it, err := r.view.Reader.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
 	if err != nil {
 		r.err = err
@@ -58,7 +64,7 @@ func (r *reading) step(it *pebble.Iterator, start *func() bool, reverse bool) ([
 		r.err = it.Error()
 		return nil, false
 	}
-	value, err := it.ValueAndErr()
+	value, err := r.values.At(it)
 	r.err = err
 	return value, err == nil
 }

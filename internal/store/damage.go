@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
@@ -27,6 +28,8 @@ func (v View) ReadThrough(from []byte, records bool) (next []byte, err error) {
 	}
 	prefix := v.Shard.Key(kv.SpanStarts[span])[:2]
 	size := 0
+	values := bulk.NewReader(v.Reader)
+	defer values.Close()
 	err = v.ScanKeys(prefix, from, func(rest []byte, it *pebble.Iterator) error {
 		if !records && (rest[0] == kv.TagPack || rest[0] == kv.TagRow) {
 			next = []byte{rest[0] + 1}
@@ -35,7 +38,7 @@ func (v View) ReadThrough(from []byte, records bool) (next []byte, err error) {
 			next = bytes.Clone(rest)
 			return errStop
 		}
-		value, err := it.ValueAndErr()
+		value, err := values.At(it)
 		size += len(rest) + len(value)
 		return err
 	})

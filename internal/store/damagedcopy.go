@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/internal/pack"
 )
@@ -14,7 +15,25 @@ import (
 // Salvage reads what can be read of a damaged copy, leaving out the packs and
 // rows that cannot. Only a failure to find the next key is an error.
 func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
-	return func(yield func(atp.Entry, error) bool) {
+	return entries(v.salvage(copyID, false))
+}
+
+// salvage is Salvage before the CIDs are computed. With checkSums, what fails its own sum cannot be read.
+func (v View) salvage(copyID uint64, checkSums bool) iter.Seq2[kv.Row, error] {
+	unpack := func(_, packed []byte) []kv.Row {
+		if !checkSums {
+			packed = pack.WithoutSum(packed)
+		}
+		rows, _ := DecodePack(packed)
+		return rows
+	}
+	open := func(path, value []byte) []kv.Row {
+		if _, err := checkedRow(kv.Row{Key: path, Value: value}); checkSums && err != nil {
+			value = nil
+		}
+		return []kv.Row{{Key: path, Value: withoutSum(value)}}
+	}
+	return func(yield func(kv.Row, error) bool) {
 		var failure error
 		stored := func(tag byte, decode func(rest, value []byte) []kv.Row) rowIter {
 			prefix := v.Shard.Key(tag).U64(copyID)
@@ -34,19 +53,17 @@ func (v View) Salvage(copyID uint64) iter.Seq2[atp.Entry, error] {
 				return next, ok
 			}
 		}
-		next := overlay(
-			stored(kv.TagPack, func(_, packed []byte) []kv.Row { rows, _ := DecodePack(pack.WithoutSum(packed)); return rows }),
-			stored(kv.TagRow, func(path, value []byte) []kv.Row { return []kv.Row{{Key: path, Value: withoutSum(value)}} }), false)
+		next := overlay(stored(kv.TagPack, unpack), stored(kv.TagRow, open), false)
 		last := ""
 		for r, ok := next(); ok && failure == nil; r, ok = next() {
 			if len(r.Value) > 0 && string(r.Key) > last {
-				if last = string(r.Key); !yield(entryOf(r), nil) {
+				if last = string(r.Key); !yield(r, nil) {
 					return
 				}
 			}
 		}
 		if failure != nil {
-			yield(atp.Entry{}, failure)
+			yield(kv.Row{}, failure)
 		}
 	}
 }
@@ -65,8 +82,10 @@ func (v View) firstReadable(prefix kv.Key, from []byte) (rest, value []byte, err
 // TryFirst is first, but also returns a key whose value cannot be read.
 func (v View) TryFirst(prefix kv.Key, from []byte) (rest, value []byte, read bool, err error) {
 	found := false
+	values := bulk.NewReader(v.Reader)
+	defer values.Close()
 	err = v.ScanKeys(prefix, from, func(r []byte, it *pebble.Iterator) error {
-		b, err := it.ValueAndErr()
+		b, err := values.At(it)
 		found, read, rest, value = true, err == nil, bytes.Clone(r), bytes.Clone(b)
 		return errStop
 	})

@@ -1,8 +1,8 @@
 // Package store lays a shard's data out in Pebble.
 //
 // A [View] reads, and a [Writes] collects a batch that the shard's leader sends
-// through its Raft log. Beside this package, pebbledb looks after the files, layers keeps
-// the apps' rows, and shardbackup copies a shard out. internal/kv lists the keys.
+// through its Raft log. Beside this package, pebbledb looks after the files, bulk holds
+// the large values, layers keeps the apps' rows, and shardbackup copies a shard out. internal/kv lists the keys.
 //
 // Three things are too large for one batch, and each becomes visible through
 // one small write instead:

@@ -55,7 +55,7 @@ func (f *Fold) prepare(rd *reading, from string, minRows int) error {
 		}
 		value, err := []byte(nil), packs.Error()
 		if packed {
-			if value, err = packs.ValueAndErr(); err == nil {
+			if value, err = rd.values.At(packs); err == nil {
 				base, err = DecodePack(value)
 			}
 			f.packs.Delete(packs.Key())

@@ -50,7 +50,7 @@ func TestAFoldPassesOverPacksWithFewRows(t *testing.T) {
 	put := func(w *store.Writes, path string) {
 		e := d.Entry(path)
 		m[path] = e
-		w.PutOp(storetest.CopyID, atp.Op{Action: atp.Create, Path: path, CID: e.CID, Record: e.Record})
+		w.PutOp(storetest.CopyID, atp.Op{Action: atp.Create, Path: path, CID: e.CID, Record: e.Record, FirstSeen: e.FirstSeen})
 	}
 	for i := range 5000 {
 		path := fmt.Sprintf("app.test.a/%05d", i)

@@ -17,7 +17,7 @@ import (
 // A codec may be zero too. If such a record could itself be taken for a CID, it follows escapedZero, which is no codec.
 //
 // From version.Seventh, a refused record is refusedMark and its CID, and one that is not mirrored and whose hash is not SHA-256 is otherHashMark and its CID.
-// Those CIDs may have any length.
+// Those CIDs may have any length. Any form may follow pack.FirstSeenMark and the time at which the record was first seen.
 const escapedZero, refusedMark, otherHashMark = 0x80, 0x81, 0x82
 
 func isCID(b []byte) bool { return len(b) == len(atp.CID{}) && atp.CID(b).Valid() }
@@ -36,17 +36,23 @@ func Unescaped(e atp.Entry) atp.Entry {
 		return e
 	}
 	record := bytes.Clone(e.CID[:])
-	return atp.Entry{Path: e.Path, CID: atp.SumCID(0, record), Record: record}
+	return atp.Entry{Path: e.Path, CID: atp.SumCID(0, record), Record: record, FirstSeen: e.FirstSeen}
 }
 
+const firstSeenBytes = 1 + atp.MicrosBytes
+
+// storedLen is the most that appendStored adds.
 func storedLen(e atp.Entry) int {
 	if len(e.Record) == 0 {
-		return 1 + max(len(e.CID), len(e.Odd))
+		return firstSeenBytes + 1 + max(len(e.CID), len(e.Odd))
 	}
-	return 1 + len(e.Record)
+	return firstSeenBytes + 1 + len(e.Record)
 }
 
 func appendStored(dst []byte, e atp.Entry) []byte {
+	if e.FirstSeen != 0 {
+		dst = e.FirstSeen.Append(append(dst, pack.FirstSeenMark))
+	}
 	switch {
 	case e.Refused():
 		return append(append(dst, refusedMark), e.Odd.Or(&e.CID)...)
@@ -62,7 +68,11 @@ func appendStored(dst []byte, e atp.Entry) []byte {
 
 // storedOf reads a stored form, which is never empty. The record is nil if only its CID is kept.
 func storedOf(r kv.Row) Stored {
-	s := Stored{Path: r.Key, Codec: r.Value[0], Record: r.Value[1:]}
+	s, form := Stored{Path: r.Key}, r.Value
+	if form[0] == pack.FirstSeenMark && len(form) > firstSeenBytes {
+		s.FirstSeen, form = atp.MicrosFrom(form[1:]), form[firstSeenBytes:]
+	}
+	s.Codec, s.Record = form[0], form[1:]
 	switch {
 	case s.Codec == escapedZero:
 		s.Codec = 0
@@ -77,7 +87,7 @@ func storedOf(r kv.Row) Stored {
 func entryOf(r kv.Row) atp.Entry {
 	s := storedOf(r)
 	cid, odd := s.CID()
-	return atp.Entry{Path: string(r.Key), CID: cid, Record: s.Record, Odd: odd}
+	return atp.Entry{Path: string(r.Key), CID: cid, Record: s.Record, FirstSeen: s.FirstSeen, Odd: odd}
 }
 
 // Packer writes a sorted run of records into a copy.

@@ -30,6 +30,24 @@ func simulated(b *testing.B) (repos [][]atp.Entry, records int) {
 
 func BenchmarkPacks(b *testing.B) {
 	repos, records := simulated(b)
+	benchmarkPacks(b, repos, records)
+}
+
+// BenchmarkLivePacks has each record first seen within a second of its key's date.
+func BenchmarkLivePacks(b *testing.B) {
+	repos, records := simulated(b)
+	for _, entries := range repos {
+		for i := range entries {
+			e := &entries[i]
+			_, rkey := atp.SplitPath(e.Path)
+			key, _ := atp.RevFromText(rkey)
+			e.FirstSeen = atp.MicrosAt(key.Time()) + atp.MicrosFrom(e.CID[4:])%1e6
+		}
+	}
+	benchmarkPacks(b, repos, records)
+}
+
+func benchmarkPacks(b *testing.B, repos [][]atp.Entry, records int) {
 	pack := func() *store.Writes {
 		w := store.Shard(0).NewWrites()
 		for i, entries := range repos {

@@ -64,7 +64,7 @@ func TestAFoldOfManyRowsComesInBoundedSteps(t *testing.T) {
 		for i := range 3 * store.FoldRows {
 			e := d.Entry(fmt.Sprintf("app.test.%s/%d", []string{"a", "zz"}[i%2], i))
 			m[e.Path] = e
-			w.PutOp(storetest.CopyID, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record})
+			w.PutOp(storetest.CopyID, atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record, FirstSeen: e.FirstSeen})
 		}
 	})
 	for from, more := "", true; more; more = from != "" {

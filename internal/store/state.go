@@ -131,7 +131,7 @@ func (w *Writes) move(had bool, from kv.Key, has bool, to kv.Key) {
 // ServedRepos visits the ID of each repo that Owner calls served.
 func (v View) ServedRepos(fn func(repo uint32)) error {
 	return v.ScanValues(v.Shard.Key(kv.TagOwner), nil, func(id, value []byte) error {
-		if value[0] == 1 {
+		if _, served := ParseOwner(value); served {
 			fn(binary.BigEndian.Uint32(id))
 		}
 		return nil
@@ -141,11 +141,15 @@ func (v View) ServedRepos(fn func(repo uint32)) error {
 // Owner returns the DID of a repo that is loaded, and whether it is served. A purge retires the ID, which then has none.
 func (v View) Owner(repo uint32) (did string, served bool, err error) {
 	_, err = v.Get(v.Shard.Key(kv.TagOwner).U32(repo), func(value []byte) error {
-		did, served = string(value[1:]), value[0] == 1
+		value, served = ParseOwner(value)
+		did = string(value)
 		return nil
 	})
 	return did, served, err
 }
+
+// ParseOwner reads the row of Owner.
+func ParseOwner(row []byte) (did []byte, served bool) { return row[1:], row[0] == 1 }
 
 // HostRepos visits the IDs of a host's loaded repos, from one on.
 func (v View) HostRepos(host string, from uint32, fn func(repo uint32) error) error {
@@ -201,7 +205,7 @@ func (s Shard) versionOfStatesIn(batch []byte) (needed int) {
 	must(kv.EachRow(batch, func(r kv.Row) {
 		var state actor.State
 		if bytes.HasPrefix(r.Key, s.Key(kv.TagState)) && DecodeState(r.Value, &state) == nil &&
-			(state.RefusedRecords != 0 || state.Key.Unsupported() || verify.Commit{Block: []byte(state.Commit)}.HasOptionalFields()) {
+			(state.RefusedRecords != 0 || state.FirstSeenSum != 0 || state.Key.Unsupported() || verify.Commit{Block: []byte(state.Commit)}.HasOptionalFields()) {
 			needed = version.Seventh
 		}
 	}))

@@ -19,7 +19,7 @@ import (
 )
 
 func TestACachedStateIsTheLastOneWritten(t *testing.T) {
-	const bytes = 4 * statePageBytes
+	const bytes = 4 * rowPageBytes
 	rng, c, last := rand.New(rand.NewPCG(1, 2)), NewStateCache(bytes), map[string]actor.State{}
 	hits, misses := 0, 0
 	for i := range 20_000 {
@@ -32,13 +32,13 @@ func TestACachedStateIsTheLastOneWritten(t *testing.T) {
 		}
 		s := actor.State{ID: uint32(i + 1), Commit: strings.Repeat("c", rng.IntN(600))}
 		if i%5000 == 0 {
-			s.Commit = strings.Repeat("c", 2*statePageBytes)
+			s.Commit = strings.Repeat("c", 2*rowPageBytes)
 		}
 		last[did] = s
 		c.Put(did, Shard(0).NewWrites().PutState(did, &actor.State{}, &s))
 		kept, ok := c.Get(did)
 		require.True(t, ok && kept == s)
-		require.LessOrEqual(t, len(c.young.pages)+len(c.old.pages), bytes/statePageBytes)
+		require.LessOrEqual(t, len(c.young.pages)+len(c.old.pages), bytes/rowPageBytes)
 	}
 	require.Greater(t, min(hits, misses), 1000)
 }
@@ -49,7 +49,7 @@ func TestOnlyTheStatesOfActiveReposStayCached(t *testing.T) {
 		c.Put("did:web:idle", encodeState(&actor.State{}))
 		for range 2 {
 			c.Put("did:web:active", encodeState(&actor.State{}))
-			time.Sleep(stateGenerationLasts)
+			time.Sleep(rowGenerationLasts)
 			c.Expire()
 		}
 		_, idle := c.Get("did:web:idle")

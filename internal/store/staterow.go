@@ -47,13 +47,14 @@ func (c *stateRow) fields(s *actor.State) {
 		codec.Link(&c.Codec, &s.Root)
 	}
 	c.commit(s)
-	seventh := !c.Writing || s.RefusedRecords != 0
+	seventh := !c.Writing || s.RefusedRecords != 0 || s.FirstSeenSum != 0
 	if seventh || s.Hosted || s.TakenDownAt != 0 || s.ActivatedOn != 0 { // from version.Sixth
 		c.flags(&s.Hosted)
 		someNumbers(c, &s.TakenDownAt, &s.ActivatedOn)
 	}
 	if seventh {
 		someNumbers(c, &s.RefusedRecords)
+		someNumbers(c, &s.FirstSeenSum)
 	}
 }
 

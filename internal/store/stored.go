@@ -16,9 +16,10 @@ import (
 
 // Stored is a record whose CID has not been computed.
 type Stored struct {
-	Path   []byte
-	Codec  byte
-	Record atp.Record
+	Path      []byte
+	Codec     byte
+	Record    atp.Record
+	FirstSeen atp.Micros
 
 	cid []byte // if the record does not give it
 }
@@ -59,7 +60,7 @@ func (c *Copies) bound(it **pebble.Iterator, lo, hi []byte) bool {
 func (c *Copies) valueAt(it *pebble.Iterator, valid bool) (value []byte, ok bool) {
 	err := it.Error()
 	if valid {
-		value, err = it.ValueAndErr()
+		value, err = c.rd.values.At(it)
 	}
 	c.rd.err = cmp.Or(c.rd.err, err)
 	return value, valid && c.rd.err == nil
@@ -88,11 +89,11 @@ func (c *Copies) Records(copyID uint64, lo, hi string) iter.Seq2[Stored, error] 
 		if copyID == 0 || hi != "" && lo >= hi {
 			return
 		}
-		stopped := false
+		stopped, paths := false, atp.Paths{}
 		c.eachRow(copyID, lo, hi, func(r kv.Row) bool {
 			if len(r.Value) > 0 {
 				s := storedOf(r)
-				stopped = s.Record != nil && atp.ValidPath(unsafe.String(unsafe.SliceData(r.Key), len(r.Key))) && !yield(s, nil)
+				stopped = s.Record != nil && paths.Valid(unsafe.String(unsafe.SliceData(r.Key), len(r.Key))) && !yield(s, nil)
 			}
 			return !stopped && c.rd.err == nil
 		})

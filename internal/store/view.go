@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
@@ -22,9 +23,20 @@ type View struct {
 	Reader pebble.Reader
 }
 
-// Get is [kv.Get].
+// Get is [kv.Get], also for a value that lies in a bulk file.
 func (v View) Get(k []byte, fn func(value []byte) error) (found bool, err error) {
-	return kv.Get(v.Reader, k, fn)
+	if _, large := bulk.StreamOf(k); !large {
+		return kv.Get(v.Reader, k, fn)
+	}
+	values := bulk.NewReader(v.Reader)
+	defer values.Close()
+	return kv.Get(v.Reader, k, func(value []byte) error {
+		value, err := values.Value(k, value)
+		if err != nil {
+			return err
+		}
+		return fn(value)
+	})
 }
 
 func (v View) copyOf(k []byte) ([]byte, error) { return kv.CopyOf(v.Reader, k) }
@@ -33,7 +45,7 @@ func (v View) copyOf(k []byte) ([]byte, error) { return kv.CopyOf(v.Reader, k) }
 var errStop = errors.New("stop")
 
 // ScanKeys visits the keys that start with prefix, from prefix+from on. fn gets the
-// rest of each key, and the iterator for the value.
+// rest of each key, and the iterator for the value. That of a pack or a stage takes a [bulk.Reader].
 func (v View) ScanKeys(prefix kv.Key, from []byte, fn func(rest []byte, it *pebble.Iterator) error) error {
 	return v.scanBelow(prefix, from, prefix.End(), fn)
 }
@@ -57,8 +69,10 @@ func (v View) scanBelow(prefix kv.Key, from, end []byte, fn func(rest []byte, it
 
 // ScanValues is scan for callers that want every value.
 func (v View) ScanValues(prefix kv.Key, from []byte, fn func(rest, value []byte) error) error {
+	values := bulk.NewReader(v.Reader)
+	defer values.Close()
 	return v.ScanKeys(prefix, from, func(rest []byte, it *pebble.Iterator) error {
-		value, err := it.ValueAndErr()
+		value, err := values.At(it)
 		if err != nil {
 			return err
 		}

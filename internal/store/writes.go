@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
@@ -130,7 +131,7 @@ func (w *Writes) CommitLocally(db *pebble.DB) error {
 	if err := b.Apply(&w.batch, nil); err != nil {
 		return err
 	}
-	return b.Commit(pebble.NoSync)
+	return bulk.Of(db).Commit(uint16(w.Shard), b)
 }
 
 // rangeDeleteRows is the size from which a prefix is removed by one range

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,5 +35,9 @@ func (d DuckDB) Query(t testing.TB, dir, sql string, rows any) {
 	t.Helper()
 	cmd := exec.Command(d.Bin, "-json", "-bail", "-c", "SET autoinstall_known_extensions = false; "+sql)
 	cmd.Dir = dir
-	require.NoError(t, json.Unmarshal([]byte(output(t, cmd)), rows))
+	out := output(t, cmd)
+	if strings.TrimSpace(out) == "[{]" { // That is how it prints no rows.
+		out = "[]"
+	}
+	require.NoError(t, json.Unmarshal([]byte(out), rows))
 }

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,25 +95,67 @@ func readConsumersFixture(t *testing.T, from string) (fixture consumersFixture) 
 	return fixture
 }
 
+// connect returns how read ends on a connection. A node whose shards are slow to answer sends its clients away,
+// so then it begins again from the same cursor, as they do. Any other error is final.
+func connect(t *testing.T, engine *atmirror.Engine, feed client.Feed, cursor string, read func(*client.Conn) error) error {
+	ctx, cancel := context.WithTimeout(t.Context(), testenv.Patience)
+	defer cancel()
+	for {
+		conn, err := feed.Dial(ctx, engine.Addr(), cursor)
+		if err == nil {
+			err = read(conn)
+			conn.Close()
+		}
+		if _, refused := errors.AsType[*client.Refusal](err); err == nil || refused || !strings.Contains(err.Error(), "no shard ") {
+			return err
+		}
+		t.Log("connecting again:", err)
+	}
+}
+
 func TestARecoveryVisitsTheAccountsThatFormat1Purged(t *testing.T) {
 	t.Parallel()
 	const from, name = "testdata/consumers-1", "following"
 	fixture := readConsumersFixture(t, from)
 	saved, want := fixture.Consumers[name], shown(fixture.Repos)
 	engine := startOffline(t.Context(), t, atmirror.Config{Dir: copyNode(t, from)})
-	ctx, cancel := context.WithTimeout(t.Context(), testenv.Patience)
-	defer cancel()
+	var held map[string]heldRepo
 	// Having acked, it is sent every repo that a lapse would replace.
-	conn, err := client.Feed{Name: name, Replace: true}.Dial(ctx, engine.Addr(), client.EmptyCursor)
-	require.NoError(t, err)
-	defer conn.Close()
-	for !maps.EqualFunc(want, shown(saved.Held), func(a, b heldRepo) bool { return a.Rev == b.Rev }) {
-		msg, err := conn.Next()
-		require.NoError(t, err, "it has %v, not %v", shown(saved.Held), want)
+	err := connect(t, engine, client.Feed{Name: name, Replace: true}, client.EmptyCursor, func(conn *client.Conn) error {
+		for held = maps.Clone(saved.Held); !maps.EqualFunc(want, shown(held), func(a, b heldRepo) bool { return a.Rev == b.Rev }); {
+			msg, err := conn.Next()
+			if err != nil {
+				return err
+			}
+			for _, c := range msg.Changes {
+				held[c.DID] = heldRepo{Rev: c.Rev, Status: c.Status}
+			}
+		}
+		return nil
+	})
+	require.NoError(t, err, "it has %v, not %v", shown(held), want)
+}
+
+// step reads up to the first cursor that follows a change, and then saves and acks it.
+func (s *savedConsumer) step(t *testing.T, name string, conn *client.Conn) (err error) {
+	held, msg := map[string]heldRepo{}, client.Message{}
+	maps.Copy(held, s.Held)
+	for changed := false; !changed || msg.Cursor == ""; {
+		if msg, err = conn.Next(); err != nil {
+			return err
+		}
 		for _, c := range msg.Changes {
-			saved.Held[c.DID] = heldRepo{Rev: c.Rev, Status: c.Status}
+			h := held[c.DID]
+			require.True(t, c.Continues || c.Since == h.Rev, "%s: %s of %s from %q, but it has %q", name, c.Kind, c.DID, c.Since, h.Rev)
+			for _, op := range c.Ops {
+				h.Digest += digest(op.Path, op.CID) - digest(op.Path, op.Prev)
+			}
+			held[c.DID], changed = heldRepo{c.Rev, c.Status, h.Digest}, true
 		}
 	}
+	s.Cursor, s.Held = msg.Cursor, held
+	require.NoError(t, conn.Ack(s.Cursor))
+	return nil
 }
 
 func consumersGoOn(ctx context.Context, t *testing.T, dir, from string) {
@@ -122,24 +165,10 @@ func consumersGoOn(ctx context.Context, t *testing.T, dir, from string) {
 
 	for name, saved := range fixture.Consumers {
 		// It connects again at every cursor that follows a change.
-		for held, cursor, deadline := saved.Held, saved.Cursor, time.Now().Add(testenv.Patience); !maps.Equal(want, shown(held)); {
-			conn, err := client.Feed{Name: name}.Dial(t.Context(), engine.Addr(), cursor)
-			require.NoError(t, err)
-			for msg, changed := (client.Message{}), false; !changed || msg.Cursor == ""; cursor = msg.Cursor {
-				require.True(t, time.Now().Before(deadline), "%s has %v, not %v", name, shown(held), want)
-				msg, err = conn.Next()
-				require.NoError(t, err)
-				for _, c := range msg.Changes {
-					h := held[c.DID]
-					require.True(t, c.Continues || c.Since == h.Rev, "%s: %s of %s from %q, but it has %q", name, c.Kind, c.DID, c.Since, h.Rev)
-					for _, op := range c.Ops {
-						h.Digest += digest(op.Path, op.CID) - digest(op.Path, op.Prev)
-					}
-					held[c.DID], changed = heldRepo{c.Rev, c.Status, h.Digest}, true
-				}
-			}
-			require.NoError(t, conn.Ack(cursor))
-			conn.Close()
+		for deadline := time.Now().Add(testenv.Patience); !maps.Equal(want, shown(saved.Held)); {
+			require.True(t, time.Now().Before(deadline), "%s has %v, not %v", name, shown(saved.Held), want)
+			err := connect(t, engine, client.Feed{Name: name}, saved.Cursor, func(conn *client.Conn) error { return saved.step(t, name, conn) })
+			require.NoError(t, err, "%s has %v, not %v", name, shown(saved.Held), want)
 		}
 		require.NoError(t, engine.Close())
 		engine = startOffline(ctx, t, atmirror.Config{Dir: dir})
@@ -191,16 +220,13 @@ func TestACursorOfFormat1IsKnownAfterAChainOfRestores(t *testing.T) {
 	saved := readConsumersFixture(t, from).Consumers
 	engine := restoredCopy(t, restoredCopy(t, startOffline(t.Context(), t, atmirror.Config{Dir: copyNode(t, from)})))
 	refusal := func(cursor string) string {
-		ctx, cancel := context.WithTimeout(t.Context(), testenv.Patience)
-		defer cancel()
-		conn, err := client.Feed{Name: name, Replace: true}.Dial(ctx, engine.Addr(), cursor)
-		if err == nil {
-			defer conn.Close()
+		err := connect(t, engine, client.Feed{Name: name, Replace: true}, cursor, func(conn *client.Conn) (err error) {
 			// Until the shards have answered, it sends heartbeats with no cursor.
 			for msg := (client.Message{}); err == nil && msg.Cursor == "" && len(msg.Changes) == 0 && !msg.CaughtUp; {
 				msg, err = conn.Next()
 			}
-		}
+			return err
+		})
 		refusal := new(client.Refusal)
 		require.True(t, err == nil || errors.As(err, &refusal), err)
 		return refusal.Name
@@ -218,14 +244,14 @@ func TestACursorOfFormat1RecoversFromARestore(t *testing.T) {
 	restored := startOffline(t.Context(), t, atmirror.Config{Dir: copyNode(t, from)})
 	for range 2 {
 		restored = restoredCopy(t, restored)
-		conn, err := client.Feed{Name: name, Replace: true}.Dial(t.Context(), restored.Addr(), readConsumersFixture(t, from).Consumers[name].Cursor)
-		require.NoError(t, err)
-		defer conn.Close()
 		var msg client.Message
-		for len(msg.Changes) == 0 {
-			msg, err = conn.Next()
-			require.NoError(t, err)
-		}
+		cursor := readConsumersFixture(t, from).Consumers[name].Cursor
+		require.NoError(t, connect(t, restored, client.Feed{Name: name, Replace: true}, cursor, func(conn *client.Conn) (err error) {
+			for err == nil && len(msg.Changes) == 0 {
+				msg, err = conn.Next()
+			}
+			return err
+		}))
 		require.Equal(t, "replace", msg.Changes[0].Kind)
 	}
 }

@@ -57,7 +57,7 @@ func withLarkfeed(dir string) atmirror.Config { return contents{Larkfeed: 1}.con
 // config has a stand-in for a Larkfeed that is gone, so that its rows are read as those of anybody's app would be.
 func (c contents) config(dir string) atmirror.Config {
 	cfg := atmirror.Config{Dir: dir, Apps: []atmirror.AppConfig{larkfeed.Config}, Routes: larkfeed.Routes}
-	if c.Larkfeed < larkfeed.Config.Version {
+	if c.Larkfeed < larkfeed.Config.Previous.Version {
 		idle := atmirror.AppFunc(func(context.Context, *atmirror.Change, *atmirror.Batch) error { return nil })
 		cfg.Apps = []atmirror.AppConfig{{Name: "larkfeed", Version: c.Larkfeed, App: idle, ActiveOnly: c.Larkfeed > 1}}
 	} else if c.AllApps {

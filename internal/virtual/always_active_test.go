@@ -22,6 +22,7 @@ func TestASilentChangeIsFoundOnAHostThatListsEveryAccountAsActive(t *testing.T) 
 	for i, kind := range unlistedChanges {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], "TestAlwaysActiveChild", uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out[:min(len(out), 2<<10)])
 		})
@@ -72,6 +73,7 @@ func TestAHostIsAskedAboutEachAccountInTimeAndRefusesNoQuestion(t *testing.T) {
 				t.Skip("idle shards make it slow")
 			}
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], "TestAskedHostChild", uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out[:min(len(out), 2<<10)])
 		})

@@ -19,6 +19,7 @@ func TestNoRestartForgetsABan(t *testing.T) {
 	for i, name := range []string{"the relay is replaced", "its owner's shard is stopped", "and the relay is down too"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], "TestBanChild", uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
 		})

@@ -116,7 +116,7 @@ func (c *cluster) config(index int) atmirror.Config {
 		cfg.Apps, cfg.Routes = []atmirror.AppConfig{larkfeed.Config}, larkfeed.Routes
 		if c.upgraded.Load() {
 			next := larkfeed.Config
-			next.Version++
+			next.Version, next.Previous, next.ClusterVersion = next.Version+1, nil, 0
 			cfg.Apps = append(cfg.Apps, next)
 		}
 	}

@@ -30,6 +30,7 @@ type Machines struct {
 	Resets        int          // how many connections break by themselves
 	ResetEvery    sim.Duration
 	SyncTime      sim.Duration
+	EraseEvery    sim.Duration // as in machine.Machine
 	Skew          sim.Duration // each life's clock is right, or this far ahead or behind
 }
 
@@ -82,6 +83,9 @@ func Draw(seed uint64) Plan {
 	harmsDirectory := func(f sim.Fault) bool { return strings.HasPrefix(f.Kind, "directory-") }
 	if d.oneIn(6) && !slices.ContainsFunc(s.Network.Faults, harmsDirectory) {
 		s.Steps = append(s.Steps, forgerySteps()...)
+	}
+	if seed%3 == 0 { // Packs and stages then move from file to file under the faults.
+		p.Machines.EraseEvery = 10 * second
 	}
 	if !mayBeRefused(s) {
 		s.AtMost = map[string]float64{"refused": 0}

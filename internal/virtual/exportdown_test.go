@@ -20,6 +20,7 @@ func TestWithTheExportDownEveryAccountEndsRightWithinTenMinutes(t *testing.T) {
 	for i, s := range exportDownStories() {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], "TestExportDownChild", uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out[:min(len(out), 8<<10)])
 		})

@@ -39,6 +39,7 @@ func TestAGapFloodsNoDirectory(t *testing.T) {
 	for i, c := range gapCosts {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], "TestGapLookupsChild", uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
 			t.Logf("%s", out)

@@ -23,6 +23,7 @@ func TestADirectoryThatLagsOrFailsCausesNoWrongAnswer(t *testing.T) {
 	for i, s := range lagStories() {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], "TestLagChild", uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
 		})

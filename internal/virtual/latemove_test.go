@@ -21,6 +21,7 @@ func playStories(t *testing.T, child string, all []story) {
 	for i, s := range all {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], child, uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
 		})

@@ -70,14 +70,15 @@ func (m *mirror) loadSeldomHost() {
 	m.with(func() { host.fails["getRepo"] = http.StatusBadGateway }) // So could a question.
 }
 
-// commitSeldom returns five seconds after a commit that the relay brings with a delay.
-func (m *mirror) commitSeldom(delay time.Duration) {
+// commitSeldom returns five seconds after a commit that the first relay brings with a delay, and the timely ones at once.
+func (m *mirror) commitSeldom(delay time.Duration, timely ...*server) {
 	p := m.people[0]
 	time.Sleep(2 * time.Minute)
 	m.with(func() {
 		p.SetRev(atp.RevAt(time.Now(), 0))
 		frame := p.Commit(verifytest.Put("app.test.note/a", map[string]any{"n": time.Now().Unix()})).Frame
 		m.send(frame, p.host)
+		m.send(frame, timely...)
 		time.AfterFunc(delay, func() { m.with(func() { m.send(frame, m.relays[0]) }) })
 	})
 	time.Sleep(5 * time.Second)
@@ -191,6 +192,13 @@ func lingeringStories() []story {
 			m.with(func() { clear(m.directory.fails) })
 		})
 		m.isRightAfter(90 * time.Second)
+	}}, {"one of two relays is late with a host that seldom commits", func(m *mirror) {
+		m.follow(m.relays[0], m.relays[1])
+		m.loadSeldomHost()
+		for i := range 2 {
+			m.commitSeldom(20*time.Second, m.relays[1])
+			require.NoError(m.t, m.wrongs(), "commit %d", i)
+		}
 	}}, {"the relay is late with a host that seldom commits, and then no longer", func(m *mirror) {
 		m.loadSeldomHost()
 		for i := range 8 {

@@ -22,6 +22,7 @@ func TestAKeyThatWasRetiredInAGapSignsNothing(t *testing.T) {
 	for i, s := range gapStories() {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], "TestGapChild", uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
 		})

@@ -92,7 +92,7 @@ func (n *node) Start(env ...string) error {
 	skew := m.Skew.D() * time.Duration(n.rand.IntN(3)-1)
 	on := machine.Machine{
 		FS: errorfs.Wrap(n.disk, l.watchDisk(n.awaitSync)), Net: l.sockets, Memory: n.memory,
-		Clock: func() time.Time { return time.Now().Add(skew) }, HandleOwner: n.cluster.handleOwner,
+		Clock: func() time.Time { return time.Now().Add(skew) }, HandleOwner: n.cluster.handleOwner, EraseEvery: m.EraseEvery.D(),
 	}
 	if n.cluster.plan.Scenario.Upgrades() && !n.newer {
 		on = n.asBase(on)

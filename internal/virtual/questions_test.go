@@ -27,6 +27,7 @@ func TestQueuedQuestionsThatFailHoldUpNoRepair(t *testing.T) {
 	for i, c := range failingQuestions {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], "TestFailingQuestionsChild", uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out)
 		})
@@ -312,6 +313,7 @@ func TestOddHosts(t *testing.T) {
 	for i, s := range oddHosts {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], "TestOddHostChild", uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
 		})

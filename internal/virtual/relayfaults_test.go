@@ -32,6 +32,7 @@ func playRelayStories(t *testing.T, child string, stories []relayStory) {
 	for i, story := range stories {
 		t.Run(story.name, func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], child, uint64(i), t.TempDir())
 			require.NoError(t, err, "story %d: %s", i, out)
 		})

@@ -19,6 +19,7 @@ func TestABadSourceHarmsNobodyElse(t *testing.T) {
 	for i, s := range badSourceStories() {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], "TestBadSourceChild", uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
 		})

@@ -28,6 +28,7 @@ func TestStories(t *testing.T) {
 	for i, s := range stories() {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], "TestStoryChild", uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
 		})

@@ -18,6 +18,7 @@ func TestNoTakedownOrLivingAccountIsLost(t *testing.T) {
 	for i, s := range safetyStories() {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			out, err := play(t.Context(), os.Args[0], "TestTakedownChild", uint64(i), t.TempDir())
 			require.NoError(t, err, "%s", out[:min(len(out), 4<<10)])
 		})

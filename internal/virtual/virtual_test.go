@@ -43,6 +43,14 @@ func defaultSeeds() int {
 	return (25*cores + 7) / 8
 }
 
+// sample has a machine of under four cores play every fourth case of a table, unless tests are named.
+// All of them take 21 minutes of CPU, and go test allows a package ten.
+func sample(t *testing.T, i int) {
+	if runtime.GOMAXPROCS(0) < 4 && i%4 != 0 && flag.Lookup("test.run").Value.String() == "" {
+		t.Skip("on so few cores, name it with -run")
+	}
+}
+
 // play gives a seed a process to itself. So a panic or a deadlock fails that seed alone, and no
 // channel in a library's pool is passed from one bubble to another, which would end the process.
 func play(ctx context.Context, program, test string, seed uint64, dir string) (output []byte, err error) {
@@ -60,6 +68,7 @@ func playSeeds(t *testing.T, test string, usual int) {
 		seed := *from + uint64(i%count)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			sample(t, i)
 			dir, err := os.MkdirTemp("", fmt.Sprint("virtual-", seed, "-")) //nolint:usetesting // It is kept if the seed fails.
 			require.NoError(t, err)
 			out, err := play(t.Context(), os.Args[0], test, seed, dir)

@@ -9,3 +9,5 @@ Before cluster version 7 the report is not sent, so the first cause lasts until 
 
 **Tests.** `virtual.TestDrainingInboxSeeds` failed before. The second cause has `TestAnEventThatOneNodeReadsLateIsNotNew`: a story for it in virtual time passed without the fix, probably because the node that was cut off borrowed the stream.
 `virtual.TestSlowReplaySeeds` plays record-3, and fails if `Stats.Replaying` is ignored.
+
+**A third cause** showed in a later record (`../finds/growth-final-record.md`, record-7). A host's own stream that was read again from an old cursor counted as a flow too, for 42 s. Now only a commit that is on time counts, or one whose revision has no date (`TestAHostsReplayIsNoFlowOfEvents`).

@@ -10,4 +10,6 @@ The work is in proportion to the links: each needs a read and three writes. A re
 | Hold such a repo to a share of a core | At a quarter of one, the account falls behind by three seconds in four, for every app and consumer. Its inbox then overflows, and each repair does the work again. Its deletes would wait too. |
 | Make a link cheaper | That moves the figure, and the account sends more. |
 
-So one of three must give: exact counts, five seconds for every repo, or the core. The core costs no answer. An operator can `untrack` the account.
+So one of three must give: exact counts, five seconds for every repo, or the core. The core costs no answer.
+
+We first advised `untrack`, and [that failed when it was run](../finds/growth-manual.md#the-cure-that-failed): an order waits in the repo's queue, behind all its commits.

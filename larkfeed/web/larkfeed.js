@@ -1,5 +1,6 @@
 // @ts-check
 import { api, button, byID, duration, el, fill, keepFresh, keyed, link, meter, number, onSearch, repoOf, revisit, unlessLate } from "../ui/dom.js";
+import { chart, labelsOf } from "./chart.js";
 
 /**
  * @typedef {import("../ui/dom.js").Child} Child
@@ -8,6 +9,8 @@ import { api, button, byID, duration, el, fill, keepFresh, keyed, link, meter, n
  * @typedef {{likes: Count, reposts: Count}} Reactions
  * @typedef {{kind: string, did: string, uri: string, reply?: Post}} Reaction
  * @typedef {{top: Post[], topAsOf?: string, latest: Post[], hashtags: {tag: string, posts: number}[], sampled: number, partial?: string[]}} FrontPage
+ * @typedef {{cutShort?: boolean, reached?: string, partial?: string[]}} Extent
+ * @typedef {Extent & {hits: number, unit: string, buckets: {since: string, until: string, hits: number}[]}} Hits
  * @typedef {{collections: Record<string, Count>, partial?: string[]}} Totals
  * @typedef {{did: string, handle?: string, handleCheck?: "verified" | "invalid" | "unchecked", displayName?: string, description?: string, records: number, followers: Count, posts?: Post[], morePosts?: boolean, partial?: string[]}} Account
  */
@@ -17,6 +20,8 @@ const pageSize = 25;
 const maxResults = 1000;
 /** How many short pages are fetched to fill the list. */
 const maxPages = 5;
+/** Counts and rankings cost far more than a page of the latest posts, so they are asked for less often. */
+const costlyMS = 30_000;
 const noPostsKept = "This mirror keeps no posts.";
 const beingRanked = "The ranking is still being made.";
 
@@ -214,33 +219,144 @@ async function fetchList(path, params, field, at) {
 function moreButton(at, listed, cursor, visible = listed) {
   if (!cursor || !listed) return false;
   if (listed < at.shown || at.shown >= maxResults) return el("div.more", note(`The list stops after the newest ${number(listed)}${visible < listed ? `, of which ${number(listed - visible)} are repeats` : ""}. There may be more.`));
+  return showMore(at);
+}
+
+/**
+ * @param {Visit} at
+ * @returns {HTMLElement}
+ */
+function showMore(at) {
   return el("div.more", button("Show more", () => {
     visit = { ...at, shown: at.shown + pageSize };
     showSoon();
   }));
 }
 
+/** @type {Map<string, {answer: Promise<any>, stale: number}>} */
+const costly = new Map();
+
+/**
+ * Asks the API, unless it has answered the same lately or is about to.
+ * @param {string} path
+ * @returns {Promise<any>}
+ */
+function lately(path) {
+  const known = costly.get(path);
+  if (known && Date.now() < known.stale) return known.answer;
+  const asked = { answer: api(path), stale: Infinity };
+  asked.answer.then(() => { asked.stale = Date.now() + costlyMS; }, () => { asked.stale = 0; });
+  costly.set(path, asked);
+  return asked.answer;
+}
+
+/** syntax.go has the same quotes, minuses and operators. */
+const quotes = '"“”„‟«»＂〝〞〟「」『』';
+const anyQuote = new RegExp(`[${quotes}]`, "gu");
+const minus = "[-−－‐‑–]";
+const directionMarks = /\p{Bidi_Control}/gu;
+const notSought = new RegExp(String.raw`(?<!\S)(?:${minus}+[${quotes}][^${quotes}]*[${quotes}]|${minus}\S+|(?:from|lang|since|until)[:：]\S+)`, "giu");
+
+/** @type {(q: string, name: string, value: string) => string} */
+const withOperator = (q, name, value) => `${q.replace(new RegExp(String.raw`(?:^|\s+)${name}[:：]\S+`, "giu"), "")} ${name}:${value}`.trim();
+
+/** @type {(q: string, top: boolean) => string} */
+const searchPlace = (q, top) => `#${new URLSearchParams(top ? { q, sort: "top" } : { q })}`;
+
+/** @type {(far: Extent) => string} */
+const backTo = ({ reached }) => (reached ? `, back to ${labelsOf("minute")(reached)} UTC` : "");
+
+/**
+ * What is known of the number of the visit's hits.
+ * @type {Child[]}
+ */
+let hitsNote = [];
+
+/**
+ * Counts a search's hits beside the refreshes, since that may take seconds.
+ * @param {string} q
+ * @param {boolean} top
+ * @returns {Promise<void>}
+ */
+async function showHits(q, top) {
+  const hash = visit.hash;
+  const children = await lately(`/larkfeed/hits?${new URLSearchParams({ q })}`).then((/** @type {Hits} */ count) => {
+    const label = labelsOf(count.unit);
+    /** @type {(time: string) => string} */
+    const short = (time) => time.replace("T00:00:00Z", "");
+    const bars = count.buckets.map(({ since, until, hits }) => ({
+      value: hits, label: label(since), href: hits ? searchPlace(withOperator(withOperator(q, "since", short(since)), "until", short(until)), top) : undefined,
+    }));
+    return [
+      el("p", el("span.figure", `${count.cutShort ? "At least " : ""}${number(count.hits)} ${count.hits === 1 ? "post" : "posts"}`),
+        el("span.muted", count.cutShort && `There are too many to count them all. These are the newest${backTo(count)}. `, isUnfetched(count) && "The posts are not all fetched yet.")),
+      bars.length > 0 && chart(`Posts by the ${count.unit}, in UTC`, bars),
+    ];
+  }, (/** @type {Error} */ error) => [note(`Not counted: ${error.message}`)]);
+  if (hash !== visit.hash) return;
+  hitsNote = children;
+  if (document.getElementById("hits")) fill("hits", ...copies(children));
+}
+
+/** @type {(children: Child[]) => Child[]} */
+const copies = (children) => children.map((child) => (child instanceof Node ? child.cloneNode(true) : child));
+
 /**
  * @param {string} q
+ * @param {boolean} top
  * @param {Visit} at
  * @returns {Promise<Child[]>}
  */
-async function searchView(q, at) {
+async function searchView(q, top, at) {
   let keepsNone = false;
-  /** @type {{posts: Post[], cursor?: string, partial?: string[]}} */
-  const found = await fetchList("/larkfeed/search", { q }, "posts", at).catch((/** @type {Error} */ error) => {
+  const asked = top ? lately(`/larkfeed/search?${new URLSearchParams({ q, sort: "top", limit: String(at.shown) })}`) : fetchList("/larkfeed/search", { q }, "posts", at);
+  /** @type {Extent & {posts: Post[], cursor?: string}} */
+  const found = await asked.catch((/** @type {Error} */ error) => {
     if (error.name !== "CollectionNotMirrored") throw error;
     keepsNone = true;
     return { posts: [] };
   });
+  const listed = found.posts.length;
+  const mayHaveHits = listed > 0 || Boolean(found.cursor || found.cutShort);
+  if (mayHaveHits) showHits(q, top);
   const empty = keepsNone ? noPostsKept : isUnfetched(found) ? "None so far: the posts are not all fetched yet."
-    : found.cursor ? "No recent post has all of this." : "No post has all of this.";
+    : mayHaveHits ? "No recent post has all of this." : "No post has all of this.";
+  const posts = await postList(found.posts, empty, q.replace(directionMarks, "").replace(notSought, " ").normalize().toLowerCase().match(wordPattern) ?? []);
+  const tabs = [link(searchPlace(q, false), "Latest"), link(searchPlace(q, true), "Top")];
+  tabs[Number(top)].ariaCurrent = "page";
   return [
     el("h2", `Posts with “${q}”`),
-    found.posts.length > 0 && el("div.newer", button("Show newer posts", revisit)),
-    ...(await postList(found.posts, empty, q.normalize().toLowerCase().match(wordPattern) ?? [])),
-    moreButton(at, found.posts.length, found.cursor),
+    mayHaveHits && Object.assign(el("div.hits", ...copies(hitsNote)), { id: "hits" }),
+    el("nav", ...tabs),
+    found.cutShort && el("div.cut", note(`There are too many to rank them all. Some that are older may be missing, since this looked only at the newest${backTo(found)}.`)),
+    listed > 0 && !top && el("div.newer", button("Show newer posts", revisit)),
+    ...posts,
+    top ? listed >= at.shown && listed < maxResults && showMore(at) : moreButton(at, listed, found.cursor),
   ];
+}
+
+/** The days that the chart of active accounts can show. The longest goes back to the network's start. */
+const spans = { "30 days": 30, Year: 365, All: Math.min(Math.ceil((Date.now() - Date.UTC(2022, 10)) / 864e5), 3600) };
+let activeDays = spans["30 days"];
+/** @type {unknown} */
+let activeShown;
+
+/** @returns {Promise<void>} */
+async function showActive() {
+  const asked = activeDays;
+  const path = `/larkfeed/active?since=${new Date(Date.now() - (asked - 1) * 864e5).toISOString().slice(0, 10)}`;
+  /** @type {{days: {day: string, accounts: number}[], building?: boolean, partial?: string[]}} */
+  const answer = await (asked === spans["30 days"] ? api("/larkfeed/active") : lately(path));
+  if (asked !== activeDays || answer === activeShown) return;
+  activeShown = answer;
+  if (answer.building) return fill("active", note("These figures are still being worked out."));
+  const label = labelsOf("day");
+  fill("active",
+    chart(`${number(answer.days.at(-1)?.accounts ?? 0)} today`, answer.days.map(({ day, accounts }) => ({ value: accounts, label: label(day) }))),
+    el("div.spans", ...Object.entries(spans).map(([name, days]) => Object.assign(button(name, () => {
+      activeDays = days;
+      showActive().catch(() => {}); // The next refresh meets the failure again.
+    }), { ariaPressed: String(days === asked) }))));
 }
 
 /**
@@ -322,7 +438,7 @@ async function showView(front) {
   const [q, account, post] = [at.get("q"), at.get("account"), at.get("post")];
   /** @type {(text: string, always?: boolean) => void} */
   const say = (text, always) => { if (mine === visit && (always || !arrived)) fill("view", note(text)); };
-  const view = q ? searchView(q, mine)
+  const view = q ? searchView(q, at.get("sort") === "top", mine)
     : account ? accountView(account)
     : post ? reactionsView(post, at.get("kind") ?? "", mine)
     : (front ?? api("/larkfeed/top")).then((top) => frontView(top, at.has("latest")));
@@ -371,26 +487,41 @@ async function showFreshness(counted) {
 async function refresh() {
   const [front, counted] = [api("/larkfeed/top"), count(Object.values(totals))];
   const sidebar = Promise.all([front, counted]).then(([top, all]) => showSidebar(top, all));
-  const [notLive] = await Promise.all([showFreshness(counted), showView(front), sidebar, showFollowed()]);
+  const [notLive] = await Promise.all([showFreshness(counted), showView(front), sidebar, showFollowed(), showActive()]);
   return notLive;
 }
 
 /** @returns {void} */
 function arrive() {
   [visit, arrived] = [{ start: "", shown: pageSize, y: 0, ...history.state, hash: location.hash }, false];
+  costly.clear();
+  hitsNote = [note("Counting…")];
   const q = new URLSearchParams(location.hash.slice(1)).get("q") ?? "";
   /** @type {HTMLInputElement} */ (byID("query")).value = q;
   fill("view", note(q ? `Searching for “${q}”…` : "Loading…"));
   scrollTo(0, 0);
 }
 
-onSearch(async (text) => {
+onSearch(async (typed) => {
+  const text = typed.replace(directionMarks, "");
   // Words such as "node.js" look like a handle too.
   const isAccount = repoOf(`@${text}`) === `@${text}` && await api(`/larkfeed/accounts/${text}`).then(() => true, () => false);
   const repo = isAccount ? text : repoOf(text);
   if (repo && text.includes(`/${totals.posts}/`)) return reactionsPlace(text.replace(/\/*([?#].*)?$/, ""));
-  return repo ? place("account", repo) : text && place("q", text);
+  return repo ? place("account", repo) : text && searchPlace(text, new URLSearchParams(location.hash.slice(1)).get("sort") === "top");
 });
+byID("refine").onsubmit = (event) => {
+  event.preventDefault();
+  const [form, box] = [/** @type {HTMLFormElement} */ (byID("refine")), /** @type {HTMLInputElement} */ (byID("query"))];
+  for (const [name, entry] of new FormData(form)) {
+    const value = String(entry).replace(anyQuote, " ").trim();
+    if (!value) continue;
+    box.value = name === "phrase" ? `${box.value} "${value}"` : name === "without" ? `${box.value} ${value.replace(/-*(\S+)/g, "-$1")}` : withOperator(box.value, name, value);
+  }
+  form.reset();
+  /** @type {HTMLDetailsElement} */ (byID("advanced")).open = false;
+  box.form?.requestSubmit();
+};
 onhashchange = () => {
   arrive();
   showSoon();

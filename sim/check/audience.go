@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -27,14 +29,16 @@ const (
 
 // Demand is one kind of read at a steady rate, whether or not the mirror keeps up.
 type Demand struct {
-	Kind string `toml:"kind"` // "counts", "likers", "records" or "searches"
+	Kind string `toml:"kind"` // a key of questioners
 	// Cold asks about the posts and words of all time, and not those that are popular now. Few of them come up twice.
 	Cold bool `toml:"cold"`
+	// Without has a search for hits leave out a common word.
+	Without bool `toml:"without"`
 	// Within, if set, is a p99. The runner then seeks the highest rate that keeps to it, beginning at Rate.
 	Within sim.Duration `toml:"within"`
 
 	Rate        float64 `toml:"rate"`        // requests a second, over all nodes
-	Posts       int     `toml:"posts"`       // in one request for counts; default 1
+	Posts       int     `toml:"posts"`       // in one request for counts, or items in a batch, or on a search's page if over 1; default 1
 	Connections int     `toml:"connections"` // to each node
 	Meanwhile   bool    `toml:"meanwhile"`   // the next steps do not wait for it, and it has no figures
 }
@@ -42,7 +46,7 @@ type Demand struct {
 // Validate accepts no nil demand.
 func (d *Demand) Validate() error {
 	if d == nil || questioners[d.Kind] == nil || d.Rate <= 0 || min(d.Posts, d.Connections) < 0 || d.Within < 0 {
-		return errors.New(`read needs a demand for counts, likers, records or searches, such as demand = { kind = "counts", posts = 25, rate = 1000 }`)
+		return fmt.Errorf(`read needs a demand such as demand = { kind = "counts", posts = 25, rate = 1000 }, of a kind in %v`, slices.Sorted(maps.Keys(questioners)))
 	}
 	return nil
 }
@@ -73,8 +77,11 @@ type user struct {
 	record []byte // memory for making one
 	in     bytes.Buffer
 
-	sightings []sighting
-	pages     []page
+	sightings   []sighting
+	pages       []page
+	hitCounts   []hitCount
+	rankings    []ranking
+	askedActive bool
 	outcomes
 }
 

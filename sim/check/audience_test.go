@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,4 +63,56 @@ func TestAPageOfASearchMustBeWholeAsFarAsItReaches(t *testing.T) {
 	require.ErrorContains(t, judge(4, false, fresh), "no match")
 	require.ErrorContains(t, judge(4, false, deleted), "deleted")
 	require.ErrorContains(t, judge(4, false, oldest, old), "order")
+}
+
+func TestARankingMustLackNoPostWithMoreLikesThanItsLast(t *testing.T) {
+	matches, full := map[postID]*course{}, ranking{during: moment{6, 6}}
+	post := func(minute int64, exists course) postID {
+		id := postID{1, repo.NewKey(repo.Post, wire.NewTID(minute*60e6, 0))}
+		matches[id] = &exists
+		return id
+	}
+	for i := range int64(rankedPosts) {
+		full.posts, full.likes = append(full.posts, post(100+i, course{start: 1})), append(full.likes, 50-i)
+	}
+	old, deleted := post(10, course{start: 1}), post(20, course{1, []shift{{1, 2, -1}}})
+	judge := func(r ranking, id postID, likes course) error { return r.judge(matches, []likedPost{{id, &likes}}) }
+	require.NoError(t, judge(full, old, course{start: 26}))
+	require.NoError(t, judge(full, old, course{26, []shift{{5, 8, 1}}}), "its next like is on its way")
+	require.NoError(t, judge(full, deleted, course{start: 99}))
+	require.ErrorContains(t, judge(full, old, course{start: 27}), "missing")
+
+	cutShort, short, swapped, stale := full, full, full, full
+	cutShort.after = time.Unix(15*60, 0)
+	require.NoError(t, judge(cutShort, old, course{start: 27}))
+	short.posts = full.posts[1:]
+	require.ErrorContains(t, judge(short, old, course{}), "missing")
+	swapped.likes = append([]int64{1}, full.likes[1:]...)
+	require.ErrorContains(t, judge(swapped, old, course{}), "order")
+	stale.posts = append([]postID{deleted}, full.posts[1:]...)
+	require.ErrorContains(t, judge(stale, old, course{}), "deleted")
+}
+
+func TestANumberOfHitsMayBeLowOnlyIfItSaysSo(t *testing.T) {
+	search := wordSearch{"cat", "dog"}
+	judge := func(hits int64, cutShort bool) error {
+		u := &user{hitCounts: []hitCount{{search, moment{6, 6}, hits, cutShort}}}
+		known := &truth{facts: map[fact]*course{}, byWord: map[string]*postings{}, searches: map[string][]wordSearch{}}
+		known.expectTotals(u)
+		for _, text := range []string{"a cat", "cat and cat", "cat and dog", "a bird"} {
+			known.notePost(postID{}, []byte(text), shift{1, 2, 1})
+		}
+		return u.judgeTotals(known)
+	}
+	require.NoError(t, judge(2, false))
+	require.NoError(t, judge(1, true))
+	require.Error(t, judge(1, false))
+	require.Error(t, judge(3, true))
+}
+
+func TestOnlyAJapaneseWordMatchesPartOfAnother(t *testing.T) {
+	has := words([]byte("こと cats"))
+	require.True(t, finds("と", has))
+	require.False(t, finds("cat", has))
+	require.Equal(t, []string{"cats"}, wholeWords([]byte("こと cats")))
 }

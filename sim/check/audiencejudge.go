@@ -43,7 +43,7 @@ type postID struct {
 	key    repo.Key
 }
 
-// page is the first page of a search for one word, or of a post's likes, for which the word is its URI.
+// page is the first page of a search for one word, or of a post's likes, for which the word is its URI, or of [postsOf] an account.
 type page struct {
 	word   string
 	during moment
@@ -79,6 +79,9 @@ type truth struct {
 	distinct bool  // an account's reactions to one post count once
 	facts    map[fact]*course
 	byWord   map[string]*postings
+	searches map[string][]wordSearch // that were counted, by their word
+	liked    map[string][]likedPost  // of the words that were ranked
+	active   bool                    // somebody has asked for the active accounts
 	locks    [256]sync.Mutex
 }
 
@@ -120,8 +123,10 @@ func (t *truth) note(f fact, c shift) (asked bool) {
 }
 
 func (t *truth) notePost(id postID, text []byte, c shift) {
-	for _, word := range slices.Compact(slices.Sorted(slices.Values(words(text)))) {
+	has := slices.Compact(slices.Sorted(slices.Values(words(text))))
+	for _, word := range has {
 		t.noteListed(t.byWord[word], id, c)
+		t.noteSearches(word, has, c)
 	}
 }
 
@@ -140,6 +145,8 @@ func (t *truth) noteListed(p *postings, id postID, c shift) {
 // learn takes in one account. Nothing is owed of one that has been hidden at any time.
 func (t *truth) learn(account sim.Repo, h held) {
 	buf, hidden, reactions := make([]byte, 0, 4<<10), everHidden(account), map[fact]int64{}
+	days, size, posts := map[int64]int64{}, sizeFact(account), t.byWord[postsOf(account)]
+	t.learnRevisions(account, h)
 	for e := range account.Edits {
 		c := shift{seen: math.MaxInt64, delta: int64(e.Delta)}
 		if !e.At.IsZero() {
@@ -149,6 +156,8 @@ func (t *truth) learn(account sim.Repo, h held) {
 			c.seen = arrival.unixNano
 		}
 		record := e.Record(buf)
+		t.noteDay(days, e.Key, c)
+		t.note(size, c)
 		if f := recordFact(account.Index, e.Key); t.note(f, c) {
 			t.note(f.with(wire.Sum(record.Bytes).Append(nil)), c)
 		}
@@ -162,8 +171,9 @@ func (t *truth) learn(account sim.Repo, h held) {
 			if collection == repo.Like {
 				t.noteListed(t.byWord[string(record.Subject)], postID{account.Index, e.Key}, c)
 			}
-		} else if collection == repo.Post && len(t.byWord) > 0 {
+		} else if collection == repo.Post && len(t.byWord)+len(t.searches) > 0 {
 			t.notePost(postID{account.Index, e.Key}, record.Text, c)
+			t.noteListed(posts, postID{account.Index, e.Key}, c)
 		}
 	}
 }
@@ -180,8 +190,10 @@ func (a *Audience) Judge(ctx context.Context, final *Final, fig Figures) error {
 
 func (a *Audience) judgeAll(ctx context.Context, distinct bool, fig Figures) error {
 	t := &truth{first: math.MaxInt64, distinct: distinct, facts: map[fact]*course{}, byWord: map[string]*postings{}}
+	t.searches, t.liked = map[string][]wordSearch{}, map[string][]likedPost{}
 	for _, u := range a.users {
-		fig["claims_judged"] += float64(len(u.sightings) + len(u.pages))
+		fig["claims_judged"] += float64(len(u.sightings) + len(u.pages) + len(u.hitCounts) + len(u.rankings))
+		t.expectTotals(u)
 		for _, s := range u.sightings {
 			if t.first = min(t.first, s.during.from); t.facts[s.fact] == nil {
 				t.facts[s.fact] = new(course)
@@ -194,15 +206,23 @@ func (a *Audience) judgeAll(ctx context.Context, distinct bool, fig Figures) err
 			t.byWord[p.word].oldest = min(t.byWord[p.word].oldest, p.reach())
 		}
 	}
-	err := each(ctx, a.Net.NumRepos(), func(i int) error {
-		if account := a.Net.Repo(i); account.BaseStatus() == sim.StatusActive || len(account.Timeline()) > 0 {
-			t.learn(account, a.Feed.view(i))
+	eachAccount := func(fn func(sim.Repo)) error {
+		return each(ctx, a.Net.NumRepos(), func(i int) error {
+			if account := a.Net.Repo(i); account.BaseStatus() == sim.StatusActive || len(account.Timeline()) > 0 {
+				fn(account)
+			}
+			return nil
+		})
+	}
+	if len(t.liked) > 0 {
+		if err := eachAccount(t.expectLikes); err != nil {
+			return err
 		}
-		return nil
-	})
-	if err != nil {
+	}
+	if err := eachAccount(func(account sim.Repo) { t.learn(account, a.Feed.view(account.Index)) }); err != nil {
 		return err
 	}
+	t.findLiked(a.Net)
 	return each(ctx, len(a.users), func(i int) error { return a.users[i].judge(t) })
 }
 
@@ -219,7 +239,7 @@ func (u *user) judge(t *truth) error {
 			return fmt.Errorf("the list for %q from %s at %s: %w", p.word, u.node, p.during, err)
 		}
 	}
-	return nil
+	return u.judgeTotals(t)
 }
 
 func (p *page) judge(truth map[postID]*course) error {
@@ -255,6 +275,11 @@ func (a *Audience) nameOf(f fact) string {
 	}
 	for i := range a.Net.NumRepos() {
 		account := a.Net.Repo(i)
+		if revFact(account) == f {
+			return "the revision of " + describe(account)
+		} else if sizeFact(account) == f {
+			return "the number of records in " + describe(account)
+		}
 		for e := range account.Edits {
 			made := e.Record(nil)
 			record, cid := recordFact(account.Index, e.Key), wire.Sum(made.Bytes)

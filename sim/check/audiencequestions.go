@@ -48,7 +48,7 @@ func (t *topics) choose(network *sim.Network, seed uint64) {
 		}
 	}
 	for range mostWords {
-		if has := words(someone().Imagine(repo.Post, now, &luck, buf).Text); len(has) > 0 {
+		if has := wholeWords(someone().Imagine(repo.Post, now, &luck, buf).Text); len(has) > 0 {
 			word := has[luck.Intn(len(has))]
 			t.words, t.common[word] = append(t.words, word), true
 		}
@@ -60,6 +60,9 @@ func (t *topics) choose(network *sim.Network, seed uint64) {
 		t.ends = append(t.ends, total)
 	}
 }
+
+// wholeWords are those that match only themselves, as the judge takes all to do.
+func wholeWords(text []byte) []string { return slices.DeleteFunc(words(text), isJapanese) }
 
 // oldRecord returns any of a collection's records at the start, or one of another collection if those are very rare.
 func (u *user) oldRecord(c repo.Collection) (record repo.Record) {
@@ -82,10 +85,22 @@ func (u *user) somePost(d Demand) string {
 	return u.topics.posts[u.luck.Zipf(len(u.topics.posts), postFlatness)]
 }
 
+func (u *user) somePosts(d Demand) []string {
+	uris := make([]string, d.Posts)
+	for i := range uris {
+		uris[i] = u.somePost(d)
+	}
+	return uris
+}
+
+func (u *user) someAccount() sim.Repo {
+	return u.topics.repos[u.luck.Zipf(len(u.topics.repos), repoFlatness)]
+}
+
 // someWord is, if cold, the longest uncommon word of an old post. Longer words are rarer.
 func (u *user) someWord(d Demand) (word string) {
 	for tries := 0; d.Cold && word == "" && tries < 10; tries++ {
-		for _, w := range words(u.oldRecord(repo.Post).Text) {
+		for _, w := range wholeWords(u.oldRecord(repo.Post).Text) {
 			if len(w) > len(word) && !u.topics.common[w] {
 				word = w
 			}
@@ -97,13 +112,13 @@ func (u *user) someWord(d Demand) (word string) {
 // questioners ask one question of each kind, and note what the answer claims.
 var questioners = map[string]func(*user, context.Context, Demand) error{
 	"counts": (*user).askCounts, "likers": (*user).askLikers, "records": (*user).askRecord, "searches": (*user).askSearch,
+	"hits": (*user).askHits, "best": (*user).askBest, "active": (*user).askActive,
+	"repos": (*user).askRepos, "handles": (*user).askHandles, "get_records": (*user).askRecords,
+	"record_lists": (*user).askRecordLists, "scan_each": (*user).askScanEach,
 }
 
 func (u *user) askCounts(ctx context.Context, d Demand) error {
-	uris := make([]string, d.Posts)
-	for i := range uris {
-		uris[i] = u.somePost(d)
-	}
+	uris := u.somePosts(d)
 	u.out = append(u.out[:0], countsPath+"?"...)
 	for _, uri := range uris {
 		u.out = append(append(append(u.out, "post="...), uri...), '&')
@@ -128,7 +143,7 @@ func (u *user) askCounts(ctx context.Context, d Demand) error {
 }
 
 func (u *user) askRecord(ctx context.Context, _ Demand) error {
-	account := u.topics.repos[u.luck.Zipf(len(u.topics.repos), repoFlatness)]
+	account := u.someAccount()
 	key := account.SomeKey(&u.luck)
 	collection, rkey, _ := strings.Cut(key.String(), "/")
 	u.out = u.out[:0]
@@ -150,6 +165,9 @@ func (u *user) askRecord(ctx context.Context, _ Demand) error {
 func (u *user) askSearch(ctx context.Context, d Demand) error {
 	word := u.someWord(d)
 	u.out = append(append(u.out[:0], "/larkfeed/search?q="...), url.QueryEscape(word)...)
+	if d.Posts > 1 {
+		u.out = strconv.AppendInt(append(u.out, "&limit="...), int64(d.Posts), 10)
+	}
 	_, err := u.askPage(ctx, word, repo.Post)
 	return err
 }
@@ -180,16 +198,24 @@ func (u *user) askPage(ctx context.Context, topic string, of repo.Collection) (l
 	}
 	found := page{word: topic, during: during, last: reply.Cursor == ""}
 	for _, p := range append(reply.Posts, reply.Reactions...) {
-		did, rkey, _ := strings.Cut(strings.TrimPrefix(p.URI, "at://"), "/"+of.String()+"/")
-		author, known := u.Net.Lookup(did)
-		tid, valid := sim.ParseRev(rkey)
-		if !known || !valid {
-			return 0, wrongf("the list for %q has %s, which never existed", topic, p.URI)
+		id, err := u.idOf(p.URI, of)
+		if err != nil {
+			return 0, err
 		}
-		found.posts = append(found.posts, postID{author.Index, repo.NewKey(of, tid)})
+		found.posts = append(found.posts, id)
 	}
 	u.pages = append(u.pages, found)
 	return reply.Totals.Like, nil
+}
+
+func (u *user) idOf(uri string, of repo.Collection) (postID, error) {
+	did, rkey, _ := strings.Cut(strings.TrimPrefix(uri, "at://"), "/"+of.String()+"/")
+	author, known := u.Net.Lookup(did)
+	tid, valid := sim.ParseRev(rkey)
+	if !known || !valid {
+		return postID{}, wrongf("the answer to %s has %s, which never existed", u.out, uri)
+	}
+	return postID{author.Index, repo.NewKey(of, tid)}, nil
 }
 
 // textOf returns the first string of this name in some JSON, up to any quotation mark.

@@ -46,6 +46,15 @@ func words(text []byte) (all []string) {
 	return all
 }
 
+func isJapanese(word string) bool {
+	return strings.ContainsFunc(word, func(r rune) bool { return unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana) })
+}
+
+// finds reports whether a query's word matches one of a post's. A Japanese one may be any part of it.
+func finds(wanted string, has []string) bool {
+	return slices.Contains(has, wanted) || isJapanese(wanted) && slices.ContainsFunc(has, func(word string) bool { return strings.Contains(word, wanted) })
+}
+
 // searches takes words from posts that were there at the start, favouring those deleted or hidden since.
 func (f *Final) searches() (all []*search) {
 	gone := func(repo sim.Repo, path []byte) bool {
@@ -98,7 +107,7 @@ func (f *Final) ask(ctx context.Context, s *search) error {
 
 // meet holds a visible post with these words against the results. A malformed one may be left out.
 func (s *search) meet(did string, post sim.Record, has []string) error {
-	if slices.ContainsFunc(s.words, func(w string) bool { return !slices.Contains(has, w) }) {
+	if slices.ContainsFunc(s.words, func(w string) bool { return !finds(w, has) }) {
 		return nil
 	}
 	uri := "at://" + did + "/" + string(post.Path)

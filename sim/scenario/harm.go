@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,6 +34,7 @@ var nodeFaults = withHalfBreaks(map[string]nodeFault{
 	"partition": {do: (*run).cutOff, undo: (*run).heal},
 	"wipe":      {do: plainly(Node.Kill, Node.WipeDisk), undo: (*run).revive},
 	"old-disk":  {do: plainly(Node.SaveDisk), undo: (*run).revertDisk},
+	"pad":       {do: (*run).pad, undo: (*run).revive},
 	"skew":      {do: (*run).skew},
 	"crash":     {do: (*run).crash, undo: func(r *run, ctx context.Context, _ Step, n member) error { return r.revive(ctx, Step{}, n) }},
 })
@@ -83,12 +85,20 @@ func (r *run) harm(ctx context.Context, s Step) error {
 	}
 	name := strings.TrimSuffix(s.Do+"-"+s.Direction, "-")
 	r.eventf("%s", strings.TrimSpace(fmt.Sprintf("%s %v %s", name, targets, strings.Join(s.Env, " "))))
+	if fault.undo == nil {
+		if err := onTargets((*run).chill); err != nil {
+			return err
+		}
+	}
 	if err := onTargets(fault.do); err != nil {
 		return err
 	}
 	if fault.undo != nil && (s.For > 0 || !fault.lasting) {
 		if !syncx.Sleep(ctx, s.For.D()) {
 			return context.Cause(ctx)
+		}
+		if err := onTargets((*run).chill); err != nil {
+			return err
 		}
 		r.eventf("%v back after %s", targets, name)
 		if err := onTargets(fault.undo); err != nil {
@@ -127,17 +137,33 @@ func (r *run) targets(s Step) ([]member, error) {
 	return []member{all[r.lagFeed.Node()]}, nil
 }
 
-func (r *run) revive(_ context.Context, s Step, n member) error {
-	if s.Cold {
-		process, err := able[*nodes.Node](n, "a cold start")
-		if err == nil {
-			err = process.DropCache()
-		}
-		if err != nil {
-			return err
-		}
+func (r *run) revive(_ context.Context, s Step, n member) error { return n.Start(s.Env...) }
+
+// chill comes before a start, and apart from it, so that its time does not count as the node's.
+func (r *run) chill(_ context.Context, s Step, n member) error {
+	if !s.Cold {
+		return nil
 	}
-	return n.Start(s.Env...)
+	process, err := able[*nodes.Node](n, "a cold start")
+	if err != nil {
+		return err
+	}
+	return process.DropCache()
+}
+
+// pad stops a node, and gives its store the files and identities of a far larger one.
+func (r *run) pad(ctx context.Context, s Step, n member) error {
+	process, err := able[*nodes.Node](n, "padding")
+	if err != nil {
+		return err
+	} else if err := process.Stop(); err != nil {
+		return err
+	}
+	args := process.Pinned(append([]string{"go", "run", "github.com/larkfeed/atmirror/internal/store/pad", "-data", process.Dir}, s.Padding...))
+	if out, err := exec.CommandContext(ctx, args[0], args[1:]...).CombinedOutput(); err != nil {
+		return fmt.Errorf("pad %s, which needs a checkout: %w\n%s", n, err, out)
+	}
+	return nil
 }
 
 func (r *run) cutPower(_ context.Context, _ Step, n member) error {

@@ -58,6 +58,11 @@ func (r *run) lookups(ctx context.Context, s Step) error {
 		}
 		return nil
 	}
+	if s.Starting {
+		first := make(chan time.Duration, 1)
+		go func() { first <- r.untilNextCommit(ctx, end) }()
+		defer func() { r.figures.Raise("first_commit_s", (<-first).Seconds()) }()
+	}
 	err := r.each(ctx, func(ctx context.Context, n member) error {
 		if n.Index >= asked {
 			return nil
@@ -72,6 +77,13 @@ func (r *run) lookups(ctx context.Context, s Step) error {
 		r.figures.Lower("identity_lookups_per_s", float64(answered[i].Load())/measured.Seconds())
 	}
 	return err
+}
+
+// untilNextCommit is the time from the nodes' start until the timing consumer gets a commit, or else until end.
+func (r *run) untilNextCommit(ctx context.Context, end time.Time) time.Duration {
+	for before := r.lag.Totals().Commits; r.lag.Totals().Commits == before && time.Now().Before(end) && syncx.Sleep(ctx, lookupRetry); {
+	}
+	return time.Since(r.restarted)
 }
 
 func (r *run) askIdentities(ctx context.Context, n member, start, count int) ([]byte, error) {

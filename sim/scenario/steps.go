@@ -30,6 +30,7 @@ type Step struct {
 	Zone      string       `toml:"zone"`      // in place of Node: all of a zone's nodes
 	Env       []string     `toml:"env"`       // for the node's next life
 	Cold      bool         `toml:"cold"`      // drop the node's files from the page cache before it starts
+	Padding   []string     `toml:"padding"`   // for pad: the flags of internal/store/pad
 	Empty     bool         `toml:"empty"`     // for crash: wipe the disk first
 	By        sim.Duration `toml:"by"`        // for skew
 	Relay     string       `toml:"relay"`     // "spare" starts nodes on the other relay from now on

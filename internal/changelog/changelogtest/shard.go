@@ -197,7 +197,7 @@ func (s *Shard) Retell(did string, since atp.Rev) {
 func (s *Shard) Repair(did string) {
 	s.Edit(did, func(u changelog.Update, state *actor.State) {
 		state.Damaged = false
-		changelog.Repaired(describe(app.Status, did, state)).Append(u, &state.InLog)
+		changelog.Repaired(describe(app.Status, did, state), false).Append(u, &state.InLog)
 	})
 }
 

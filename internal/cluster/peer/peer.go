@@ -16,11 +16,11 @@
 package peer
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
 	"strconv"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
@@ -88,18 +88,46 @@ func headerOf(ctx context.Context) (h Header) {
 // it wants is not serving at this address.
 func Refuse(why error) error { return status.Error(codes.Unavailable, why.Error()) }
 
-// rawCodec sends *[]byte as it is.
+// rawCodec sends *[]byte as it is. A stream of bytes goes as *mem.BufferSlice, in buffers that are used again.
 type rawCodec struct{}
 
 func (rawCodec) Name() string { return "raw" }
 
 func (rawCodec) Marshal(v any) (mem.BufferSlice, error) {
+	if pooled, ok := v.(*mem.BufferSlice); ok {
+		return *pooled, nil
+	}
 	return mem.BufferSlice{mem.SliceBuffer(*v.(*[]byte))}, nil
 }
 
 func (rawCodec) Unmarshal(data mem.BufferSlice, v any) error {
-	*v.(*[]byte) = data.Materialize()
+	if pooled, ok := v.(*mem.BufferSlice); ok {
+		data.Ref()
+		*pooled = append(*pooled, data...)
+	} else {
+		*v.(*[]byte) = data.Materialize()
+	}
 	return nil
+}
+
+// chunkPool has buffers of writeChunk bytes. gRPC's own pool would clear each before it is filled.
+type chunkPool struct{ sync.Pool }
+
+var chunks = &chunkPool{sync.Pool{New: func() any { return new(make([]byte, writeChunk)) }}}
+
+func (p *chunkPool) Get(length int) *[]byte {
+	if length < writeChunk/4 { // A slow reader's window would hold many.
+		return new(make([]byte, length))
+	}
+	b := p.Pool.Get().(*[]byte)
+	*b = (*b)[:length]
+	return b
+}
+
+func (p *chunkPool) Put(b *[]byte) {
+	if cap(*b) == writeChunk {
+		p.Pool.Put(b)
+	}
 }
 
 // Stream is a two-way stream of messages, which can also be used as a stream
@@ -111,7 +139,7 @@ type Stream struct {
 	}
 	explain func(error) error
 	close   func()
-	unread  []byte
+	unread  mem.BufferSlice
 	readErr error
 }
 
@@ -127,8 +155,8 @@ func (s *Stream) Recv() (msg []byte, err error) {
 func (s *Stream) Write(p []byte) (n int, err error) {
 	for n < len(p) {
 		chunk := p[n:min(n+writeChunk, len(p))]
-		if err := s.Send(bytes.Clone(chunk)); err != nil {
-			return n, err
+		if err := s.raw.SendMsg(&mem.BufferSlice{mem.Copy(chunk, chunks)}); err != nil {
+			return n, s.explain(err)
 		}
 		n += len(chunk)
 	}
@@ -141,14 +169,19 @@ func (s *Stream) EndWrite() error { return s.Send(nil) }
 // Read returns io.EOF only after the other end's EndWrite.
 func (s *Stream) Read(p []byte) (int, error) {
 	if len(s.unread) == 0 && s.readErr == nil {
-		if s.unread, s.readErr = s.Recv(); errors.Is(s.readErr, io.EOF) {
+		if s.readErr = s.explain(s.raw.RecvMsg(&s.unread)); errors.Is(s.readErr, io.EOF) {
 			s.readErr = io.ErrUnexpectedEOF
-		} else if s.readErr == nil && len(s.unread) == 0 {
+		} else if s.readErr == nil && s.unread.Len() == 0 {
 			s.readErr = io.EOF
 		}
 	}
-	n := copy(p, s.unread)
-	s.unread = s.unread[n:]
+	n := 0
+	for n < len(p) && len(s.unread) > 0 {
+		copied, rest := mem.ReadUnsafe(p[n:], s.unread[0]) // It frees a buffer that it has read to the end.
+		if n, s.unread[0] = n+copied, rest; rest == nil {
+			s.unread = s.unread[1:]
+		}
+	}
 	return n, s.readErr
 }
 

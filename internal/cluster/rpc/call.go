@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -26,6 +27,7 @@ type Method[Req, Resp any] struct {
 	joint   Joint[Req, Resp]          // if set, in the place of handler
 	tickets *Method[struct{}, Ticket] // nil unless it is an order
 	running running
+	usage   Usage
 }
 
 // batch is one node's share of a call.
@@ -60,6 +62,7 @@ func Register[Req, Resp any](c *Endpoint, name string, target Target, handler fu
 
 func register[Req, Resp any](c *Endpoint, name string, target Target, handler func(context.Context, int, Ticket, Req) (Resp, error)) *Method[Req, Resp] {
 	m := &Method[Req, Resp]{c: c, name: name, target: target, handler: handler}
+	c.usages.Store(name, &m.usage)
 	handle(c, name, func(ctx context.Context, b batch[Req]) (answer batchAnswer[Resp], _ error) {
 		if len(b.Slots) == 0 || len(b.Reqs) != 1 && len(b.Reqs) != len(b.Slots) {
 			return answer, fmt.Errorf("%s: %d requests for %d shards", name, len(b.Reqs), len(b.Slots))
@@ -146,13 +149,14 @@ func (f *fanOut[Req, Resp]) run(ctx context.Context) error {
 		return err
 	}
 	n := len(f.all.Slots)
+	defer f.usage.count(n, time.Now())
 	f.routes, f.resps = make([]route, n), make([]Resp, n)
-	positions := make([]int, n)
+	positions, lot := make([]int, n), rand.Uint64()
 	for i, slot := range f.all.Slots {
 		if err := f.c.cluster.CheckSlot(slot, f.target); err != nil {
 			return err
 		}
-		positions[i], f.routes[i].slot = i, slot
+		positions[i], f.routes[i] = i, route{slot: slot, lot: lot}
 	}
 	if f.joint != nil && n > 1 {
 		f.c.cover(f.routes)
@@ -202,6 +206,7 @@ func (f *fanOut[Req, Resp]) send(ctx context.Context, share []int) (again []int,
 			b.Reqs[j] = f.all.req(share[j])
 		}
 	}
+	f.usage.Messages.Add(1)
 	resps, errs := f.try(ctx, f.routes[share[0]].node, b)
 	for j, i := range share {
 		switch r := &f.routes[i]; {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"sync"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -76,6 +77,7 @@ type Endpoint struct {
 	ctx       context.Context
 	busy      *syncx.Gate
 	sentinels map[string]error
+	usages    sync.Map // by the method's name
 }
 
 // New returns the endpoint of a node that stops with ctx, whose cause says why. Local handlers run inside busy.

@@ -32,3 +32,13 @@ func TestAJointCallGoesToFewNodesAndOnlyToLeaders(t *testing.T) {
 	require.True(t, routes[2].retry(c, AnyReplica, &failure{Retry: true}))
 	require.EqualValues(t, 4, routes[2].next(c, AnyReplica), "the leader is next")
 }
+
+func TestACallThatMustWaitStaysTogetherAndTriesEveryReplica(t *testing.T) {
+	c := &Endpoint{cluster: placed{shards: []Location{{Replicas: []NodeID{1, 2, 3}}, {Replicas: []NodeID{3, 1, 2}}}}}
+	a, b, tried := route{slot: 0, lot: 7}, route{slot: 1, lot: 7}, map[NodeID]bool{}
+	for range 20 {
+		tried[a.next(c, AnyReplica)] = true
+		require.Equal(t, a.node, b.next(c, AnyReplica))
+	}
+	require.Len(t, tried, 3)
+}

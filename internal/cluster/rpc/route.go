@@ -1,10 +1,12 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
@@ -36,6 +38,7 @@ const (
 // route is the search for a node that will run one slot's handler.
 type route struct {
 	slot  int
+	lot   uint64 // the same for all slots of a call
 	tries int
 	node  NodeID // the latest choice
 	hint  NodeID // the leader, according to that node
@@ -53,16 +56,23 @@ func (r *route) next(c *Endpoint, target Target) NodeID {
 	case target == AnyReplica && r.tries == 0 && at.Held:
 		r.node = c.cluster.Node()
 	case target == AnyReplica && r.tries > 1 && r.tries%2 == 1:
-		r.node = place[rand.N(len(place))]
+		r.node = r.draw(place)
 	case r.hint != 0:
 		r.node = r.hint
 	case known != 0 && (known != r.node || leading):
 		r.node = known
 	default:
-		r.node = place[rand.N(len(place))]
+		r.node = r.draw(place)
 	}
 	r.tries++
 	return r.node
+}
+
+// draw picks a replica at random, and the same for all of a call's slots that have it.
+// Otherwise a call that must wait falls apart into a message for each slot and try.
+func (r *route) draw(place []NodeID) NodeID {
+	ticket := func(node NodeID) uint64 { return rand.NewPCG(r.lot+uint64(r.tries), uint64(node)).Uint64() }
+	return slices.MaxFunc(place, func(a, b NodeID) int { return cmp.Compare(ticket(a), ticket(b)) })
 }
 
 // retry takes the outcome of a try, and reports whether to make another.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -48,7 +49,7 @@ func (s *Stream[Req]) Open(ctx context.Context, shard int, req Req) (io.ReadClos
 	if err := c.cluster.CheckSlot(shard, s.target); err != nil {
 		return nil, err
 	}
-	for r := (route{slot: shard}); ; {
+	for r := (route{slot: shard, lot: rand.Uint64()}); ; {
 		body, err := s.OpenOn(ctx, r.next(c, s.target), shard, req)
 		if !r.retry(c, s.target, err) {
 			return body, err

@@ -171,5 +171,6 @@ func (w *worker) take(item changelog.Item) error {
 		}
 		w.records.AddOptional(4, asJSON)
 		w.records.AddOptional(5, asCBOR)
+		w.records.AddOptionalInt(6, int64(op.FirstSeen))
 	})
 }

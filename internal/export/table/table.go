@@ -28,6 +28,8 @@ type Record struct {
 	CID        string `parquet:"cid,uncompressed"`
 	Record     string `parquet:"record,optional,json"`
 	CBOR       []byte `parquet:"cbor,optional"`
+	// FirstSeenAt is null for a record that was loaded.
+	FirstSeenAt int64 `parquet:"first_seen_at,optional,timestamp(microsecond)"`
 }
 
 // Compression is Snappy or zstd. Tables should share one.
@@ -106,6 +108,15 @@ func (t *Table) AddStrings(values ...string) {
 // AddInt is Add for a column of integers.
 func (t *Table) AddInt(column int, value int64) {
 	t.columns[column] = append(t.columns[column], parquet.Int64Value(value))
+}
+
+// AddOptionalInt is AddInt for a column in which 0 is null.
+func (t *Table) AddOptionalInt(column int, value int64) {
+	v := parquet.NullValue()
+	if value != 0 {
+		v = parquet.Int64Value(value).Level(0, 1, column)
+	}
+	t.columns[column] = append(t.columns[column], v)
 }
 
 // AddRow is Add for a row that was read from such a table.

@@ -166,12 +166,15 @@ func (g *Group) damaged(index uint64, cause error) error {
 	return raft.ErrCompacted
 }
 
-// Verify reads the entries after index, which the data store lacks. Open does not read sealed segments.
+// Verify reads the entries after index, and their bodies, which the data store lacks. Open does not read sealed segments.
 // If one is damaged and Options.OnDamage agrees, the group forgets it and those that follow.
 func (g *Group) Verify(index uint64) error {
 	hard, base, last := g.State()
 	for next, size := max(index, base.Index)+1, uint64(bufferBytes); next <= last.Index; {
 		entries, err := g.Entries(next, last.Index+1, size)
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = g.CheckBodies(entries[i])
+		}
 		if err == nil {
 			next += uint64(len(entries))
 			continue

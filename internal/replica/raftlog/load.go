@@ -117,6 +117,10 @@ func (l *Log) loadSegment(number uint32) (s *segment, sealed, holed bool, err er
 		if h.kind == kindLink {
 			s.size += headerBytes
 			continue
+		} else if h.kind == kindBodies {
+			s.entries, s.size = h.append(s.entries, 0), s.size+headerBytes
+			l.holdBodies(s, h)
+			continue
 		} else if h.kind == kindState {
 			// It keeps its place in the summary: at the end it would undo the entries of a torn write.
 			s.entries = append(h.append(s.entries, 0), payload...)

@@ -61,6 +61,8 @@ type Options struct {
 	OnSync func(count uint64)
 	// Sched, if set, is told how long each sync takes.
 	Sched *sched.Scheduler
+	// Bodies is needed to write or to check a side-loaded entry.
+	Bodies Bodies
 }
 
 // HardState is what Raft needs to remember besides entries.
@@ -180,7 +182,7 @@ func (l *Log) Groups() []uint16 {
 	return slices.Sorted(maps.Keys(l.groups))
 }
 
-// Bytes is the size of the log, not counting a few spare files.
+// Bytes is the size of the log with its bodies, not counting a few spare files.
 func (l *Log) Bytes() int64 { return l.bytes.Load() }
 
 // Backlog is the size of the entries that wait to be synced.
@@ -241,6 +243,7 @@ func (l *Log) run() {
 			l.beginShredding(*toShred)
 		}
 		if trimTo != nil {
+			l.sealOldBodies()
 			l.trim(*trimTo)
 			l.endShredding()
 		}
@@ -266,11 +269,11 @@ func (l *Log) commit(writes []write) {
 	if len(writes) == 0 {
 		return
 	}
-	if l.active.size >= l.opts.SegmentBytes {
+	if l.active.fill() >= l.opts.SegmentBytes {
 		must(l.rotate())
 	}
 	for _, w := range writes {
-		if l.active.size >= l.opts.SegmentBytes+l.opts.SegmentBytes/4 { // Within a round it takes one more sync.
+		if l.active.fill() >= l.opts.SegmentBytes+l.opts.SegmentBytes/4 { // Within a round it takes one more sync.
 			l.sync()
 			must(l.rotate())
 		}
@@ -310,6 +313,9 @@ func (l *Log) put(w write) {
 }
 
 func (l *Log) putEntry(group uint16, e *pb.Entry) slot {
+	if e.GetType() == SideLoaded && l.opts.Bodies != nil {
+		l.putBodies(e)
+	}
 	h := header{size: uint32(len(e.Data)), group: group, kind: byte(e.GetType()), Position: Position{e.GetTerm(), e.GetIndex()}}
 	s := slot{term: h.Term, segment: l.active.number, offset: uint32(l.active.size), size: h.size}
 	l.active.noteEntry(h, s.offset)

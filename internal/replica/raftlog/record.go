@@ -12,7 +12,8 @@ const (
 	headerBytes = 27
 	stateBytes  = 32
 	kindState   = 0xFF
-	kindLink    = 0xFE // any other kind is the type of a Raft entry
+	kindLink    = 0xFE
+	kindBodies  = 0xFD // any other kind is the type of a Raft entry
 )
 
 var (

@@ -33,6 +33,7 @@ type segment struct {
 	count  int               // entries
 	tops   map[uint16]uint64 // each group's highest entry here
 	passed bool              // only snapshots have needed it since some trim
+	bodies bodies
 
 	// Until the segment is sealed, the parts of its summary.
 	entries []byte // headers, with the record's offset in place of the checksum
@@ -155,6 +156,11 @@ func (l *Log) replaySummary(s *segment) bool {
 	s.size = int64(le.Uint64(b[n-8:]))
 	for b = b[:n-8]; len(b) > 0; {
 		h := parseHeader(b)
+		if h.kind == kindBodies {
+			l.holdBodies(s, h)
+			b = b[headerBytes:]
+			continue
+		}
 		l.Group(h.group).replay(h, b[headerBytes:], s.number, le.Uint32(b))
 		b = b[headerBytes:]
 		if h.kind == kindState {

@@ -64,7 +64,7 @@ func (l *Log) trim(limits Limits) {
 				n++
 			}
 		}
-		size, count = size-s.size, count-s.count
+		size, count = size-s.weight(), count-s.count
 	}
 	if n == 0 {
 		return
@@ -184,8 +184,9 @@ func (l *Log) copyAfter(g *Group, index uint64) bool {
 // retire deletes a segment that no group refers to, or keeps its file for reuse.
 func (l *Log) retire(s *segment) {
 	l.filesMu.Lock() // Waits for the readers that found an entry there.
-	l.bytes.Add(-s.size)
+	l.bytes.Add(-s.weight())
 	l.filesMu.Unlock()
+	s.bodies.release()
 	summary, spare := l.path(s.number, summarySuffix), l.path(s.number, spareSuffix)
 	must(l.opts.FS.Rename(l.path(s.number, segmentSuffix), spare))
 	if len(l.spares) == maxSpares || s.number <= l.shred.last {

@@ -17,9 +17,11 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Set is a shard's apps at one moment.
@@ -85,6 +87,7 @@ type Config struct {
 // Load takes the apps' stored rows, and the highest ID ever given.
 func Load(log *entry.Log, view store.View, c Config, rows []store.App, last uint32) (*Registry, error) {
 	r := &Registry{log: log, ctx: log.Context(), view: view, config: c, users: users{counts: map[uint64]int{}}, added: syncx.NewSignal()}
+	r.program.Store(new(app.At(c.Program, log.Version())))
 	set := &Set{last: last}
 	for _, row := range rows {
 		head, err := view.LogHead(row)
@@ -95,7 +98,6 @@ func Load(log *entry.Log, view store.View, c Config, rows []store.App, last uint
 		a.head, set.list = head, append(set.list, a)
 	}
 	r.set.Store(set)
-	r.program.Store(new(app.At(c.Program, log.Version())))
 	return r, nil
 }
 
@@ -163,14 +165,16 @@ func (r *Registry) InHandBefore(since uint64) bool {
 
 // Version is one version of an app.
 type Version struct {
-	id         uint32
-	name       string
-	version    int
-	handler    app.App // nil if this node lacks it
-	activeOnly bool
-	keepsKeys  bool
-	lapsed     atomic.Bool
-	stacks     rate.Sometimes // a bug that panics on every repo must not fill the disk with them
+	id          uint32
+	name        string
+	version     int
+	handler     app.App // nil if this node lacks it
+	activeOnly  bool
+	keepsKeys   bool
+	collections collections.Filter
+	unchecked   bool
+	lapsed      atomic.Bool
+	stacks      rate.Sometimes // a bug that panics on every repo must not fill the disk with them
 
 	// Guarded by the log's lock.
 	row          store.App
@@ -192,12 +196,24 @@ func (r *Registry) newVersion(row store.App) *Version {
 	a := &Version{id: row.ID, name: row.Name, version: row.Version, activeOnly: row.ActiveOnly, row: row, head: row.Start}
 	a.lapsed.Store(row.Lapsed)
 	a.stacks.Interval = time.Minute
-	is := func(c app.Config) bool { return c.Name == row.Name && c.Version == row.Version }
-	all := app.WithPrevious(r.config.Program)
-	if i := slices.IndexFunc(all, is); i >= 0 {
-		a.handler, a.keepsKeys = all[i].App, all[i].KeepPrivateKeys
-	}
+	c := r.configOf(row)
+	a.handler, a.keepsKeys, a.collections, a.unchecked = c.App, c.KeepPrivateKeys, r.collectionsOf(row), row.Unchecked
 	return a
+}
+
+// configOf returns the zero one if the program lacks the version.
+func (r *Registry) configOf(row store.App) app.Config {
+	c, _ := find(app.WithPrevious(r.config.Program), row)
+	return c
+}
+
+func find(configs []app.Config, row store.App) (app.Config, bool) {
+	for _, c := range configs {
+		if c.Name == row.Name && c.Version == row.Version {
+			return c, true
+		}
+	}
+	return app.Config{}, false
 }
 
 func (r *Registry) add(e *entry.Entry, row store.App) *Version {
@@ -207,6 +223,10 @@ func (r *Registry) add(e *entry.Entry, row store.App) *Version {
 	// An app's first version in a new mirror has nothing to be built from, and nothing to fall back on.
 	// Later on, an empty shard cannot tell what the others hold.
 	row.Building = !r.config.NewShard || !row.Complete || slices.ContainsFunc(r.list(), func(a *Version) bool { return a.is(row.Name) })
+	if e.Header.Format >= version.Seventh {
+		row.Collections = r.collectionsOf(row)
+		row.Unchecked = len(row.Collections) > 0 && !row.Complete
+	}
 	// The floor keeps its positions apart from those of dropped versions only.
 	for slices.ContainsFunc(r.list(), func(a *Version) bool { return a.is(row.Name) && a.row.Lane == row.Lane }) {
 		row.Lane++

@@ -59,7 +59,7 @@ func (r *Registry) isPrevious(a *Version) bool {
 func (r *Registry) followRaise() error {
 	due := app.At(r.config.Program, r.log.Version())
 	if slices.EqualFunc(*r.program.Swap(&due), due, func(a, b app.Config) bool { return a.Version == b.Version }) {
-		return nil
+		return r.relist()
 	}
 	return r.Adopt()
 }
@@ -176,9 +176,9 @@ func (r *Registry) Adopt() error {
 		var differs bool
 		r.log.Locked(func(h *store.Header) { missing, differs = r.compare(h, r.set.Load()) })
 		if len(missing) == 0 && !differs {
-			return nil
+			return r.relist()
 		} else if len(missing) == 0 {
-			return r.log.Commit(r.ctx, r.matchProgram)
+			return cmp.Or(r.log.Commit(r.ctx, r.matchProgram), r.relist())
 		}
 		if r.missing.Swap(&missing) == nil {
 			r.config.Logger.Error("this program lacks an app that the mirror feeds, so the shard stands still: run a program that has the app, or drop it", "apps", missing)

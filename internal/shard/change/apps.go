@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
@@ -17,11 +18,25 @@ import (
 
 // RunApps gives the change to each app that wants says is to have it. base is
 // the repo before the change, and pending its writes that may not be applied.
-func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app.Change, ops Ops, wants func(app uint32) bool) (err error) {
+func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app.Change, ops Ops, wants func(app uint32) bool) error {
+	return p.runApps(base, pending, change, func(*apps.Version) Ops { return ops }, wants)
+}
+
+// Replay is RunApps for a snapshot of the stored copy. In a build, a version with collections may be given those without the rest being read.
+func (p *Prepared) Replay(base *actor.State, change app.Change, build bool, wants func(app uint32) bool) error {
+	return p.runApps(base, nil, change, func(a *apps.Version) Ops {
+		if build && a.Unchecked() {
+			return p.shard.storedIn(base, a.Collections())
+		}
+		return p.shard.StoredOps(base, atp.Create)
+	}, wants)
+}
+
+func (p *Prepared) runApps(base *actor.State, pending *store.Pending, change app.Change, opsFor func(*apps.Version) Ops, wants func(app uint32) bool) (err error) {
 	s := p.shard
 	p.repo = base.ID
 	if base.Damaged && (change.Kind == app.Purge || change.Kind == app.Withdraw || change.Kind == app.Snapshot && change.Rev != base.Rev) {
-		p.unsure = change.DID
+		p.unsure, p.misledBy = true, change.DID
 	}
 	ahead := &draftAhead{Prepared: p, base: base, pending: pending}
 	defer ahead.closeRows()
@@ -34,15 +49,18 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 	}
 	returns := endsSeal && change.Kind != app.Purge && givesBack(seal, base)
 	var failure error // of the engine's own, while an app was running
-	change.Time, change.Ops = s.Date(change.Rev), p.iterate(ops, &failure)
+	if change.Time.IsZero() {
+		change.Time = s.Date(change.Rev)
+	}
 	inline := 0 // bytes of items that are to go into the entry that publishes
 	for a := range p.apps.Fed {
 		if !wants(a.ID()) {
 			continue
 		}
-		if p.unsure != "" {
+		if p.unsure {
 			p.misled = append(p.misled, a)
 		}
+		ahead.blank = base.Rev == 0 || base.Loaded() && a.ID() > base.Apps
 		out := apps.Output{To: a}
 		out.Items.Repo, out.Items.Withdrawal = base.ID, change.Kind == app.Withdraw
 		batch := app.NewBatch(draft, layers.Space{App: a.ID(), Repo: base.ID}, func(item []byte) {
@@ -54,6 +72,7 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 			p.giveBack(a, draft, seal)
 		}
 		own := change
+		own.Ops = p.iterate(opsFor(a), a.Collections(), &failure)
 		app.Begin(batch, &own)
 		err := s.Apps.Apply(p.ctx, a, &own, batch)
 		if own := errors.Join(failure, draft.Err()); own != nil {
@@ -89,12 +108,13 @@ func (p *Prepared) RunApps(base *actor.State, pending *store.Pending, change app
 
 var errEnough = errors.New("the app has read enough")
 
-// iterate shows an app the ops of the mirrored collections. An entry under an invalid path is no record.
-func (p *Prepared) iterate(ops Ops, failure *error) iter.Seq[atp.Op] {
+// iterate shows an app the ops of the mirrored collections that it wants. An entry under an invalid path is no record.
+func (p *Prepared) iterate(ops Ops, wanted collections.Filter, failure *error) iter.Seq[atp.Op] {
 	return func(yield func(atp.Op) bool) {
-		n := 0
+		n, paths := 0, atp.Paths{}
 		err := ops(func(op atp.Op) error {
-			if n++; *failure != nil || (p.now.has(op.Path) || p.was.has(op.Path)) && atp.ValidPath(op.Path) && !yield(op) {
+			shown := (p.now.has(op.Path) || p.was.has(op.Path)) && (len(wanted) == 0 || wanted.Match(op.Collection())) && paths.Valid(op.Path)
+			if n++; *failure != nil || shown && !yield(op) {
 				return errEnough
 			}
 			return sched.StepAt(p.ctx, n)
@@ -145,7 +165,7 @@ func Followers(s *actor.State) func(app uint32) bool {
 // anything is written under other IDs than those from NewID.
 func (p *Prepared) LogChange(change app.Change, ops Ops) (err error) {
 	var failure error
-	change.Ops = p.iterate(ops, &failure)
+	change.Ops = p.iterate(ops, nil, &failure)
 	if p.Logged, err = changelog.NewDraft(&change, p); failure != nil {
 		return failure
 	}

@@ -34,6 +34,7 @@ type Shard struct {
 	Spawn func(func() error) bool
 
 	filters atomic.Pointer[filters]
+	dates   atomic.Bool // the cluster's version is known to allow FirstSeen
 }
 
 // Prepared is a change on its way to publication. Whatever would make it too
@@ -61,14 +62,16 @@ type Prepared struct {
 	stages  []layers.Layer
 	seal    *store.Seal // that a purge is to leave
 	release []func()    // once it is applied or abandoned
-	// unsure names the repo if the ops come from what could be read of its damaged copy, and misled the apps that got them.
-	unsure string
-	misled []*apps.Version
+	unsure  bool        // the ops come from what could be read of a damaged copy
+	// misled are the apps whose rows may be wrong after the change, by the damage to a repo.
+	misled   []*apps.Version
+	misledBy string
 
 	ids    []uint64
 	marked int           // so many of ids have an intent row
 	ahead  *entry.Ticket // of the last write ahead
 	unseen int           // bytes written ahead since the last wait for the log
+	bodies bodies
 }
 
 // Prepare begins a change on top of base. It must be published or abandoned.
@@ -112,6 +115,9 @@ func (p *Prepared) Admit() error {
 }
 
 func (p *Prepared) admit() (release func(), err error) {
+	if err := p.awaitBodies(); err != nil {
+		return nil, err
+	}
 	return sched.Propose(p.ctx, p.shard.Log.Strain, p.Writes.Rows(), p.Writes.Len())
 }
 
@@ -126,6 +132,8 @@ func (p *Prepared) NewID() uint64 {
 func (p *Prepared) spill() error {
 	if p.Writes.Len() < entry.PartBytes {
 		return nil
+	} else if full, err := p.makeRoom(); !full {
+		return err
 	}
 	return p.sendAhead()
 }
@@ -182,11 +190,9 @@ func (p *Prepared) AppendTo(e *entry.Entry, s *actor.State) {
 	for _, id := range p.ids[:p.marked] {
 		e.Fulfil(id)
 	}
-	if p.unsure != "" {
-		p.shard.Apps.NoteInexact(e, p.misled, p.unsure)
-	}
+	p.shard.Apps.NoteInexact(e, p.misled, p.misledBy)
 	if p.Logged != nil {
-		if p.unsure != "" {
+		if p.unsure {
 			p.Logged.Unsure()
 		}
 		p.Logged.Append(e.Changes(), &s.InLog)

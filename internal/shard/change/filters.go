@@ -99,7 +99,7 @@ func (p *Prepared) Refilter(did string, base *actor.State) (Update, error) {
 
 // drop writes a new copy, and gives apps and consumers a delete for each record that it leaves out.
 func (p *Prepared) drop(did string, base *actor.State, copyID uint64) (actor.Counts, error) {
-	packed, err := p.Pack(copyID, func(fn func(atp.Entry) error) error {
+	packed, err := p.Pack(base, copyID, func(fn func(atp.Entry) error) error {
 		return p.shard.StoredOps(base, atp.Create)(func(op atp.Op) error {
 			return fn(op.Entry())
 		})

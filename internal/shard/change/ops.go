@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -112,7 +113,7 @@ func diff(ctx context.Context, from iter.Seq2[atp.Entry, error], to func(func(at
 		if old, err, more = next(); was.CID == e.CID {
 			return nil
 		}
-		return fn(atp.Op{Action: atp.Update, Path: e.Path, CID: e.CID, Record: e.Record, Prev: was.CID, Old: was.Record, Odd: e.Odd, OddPrev: was.Odd})
+		return fn(atp.Op{Action: atp.Update, Path: e.Path, CID: e.CID, Record: e.Record, Prev: was.CID, Old: was.Record, FirstSeen: was.FirstSeen, Odd: e.Odd, OddPrev: was.Odd})
 	})
 	if walked != nil {
 		return walked
@@ -121,11 +122,11 @@ func diff(ctx context.Context, from iter.Seq2[atp.Entry, error], to func(func(at
 }
 
 func created(e atp.Entry) atp.Op {
-	return atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record, Odd: e.Odd}
+	return atp.Op{Action: atp.Create, Path: e.Path, CID: e.CID, Record: e.Record, FirstSeen: e.FirstSeen, Odd: e.Odd}
 }
 
 func deleted(e atp.Entry) atp.Op {
-	return atp.Op{Action: atp.Delete, Path: e.Path, Prev: e.CID, Old: e.Record, OddPrev: e.Odd}
+	return atp.Op{Action: atp.Delete, Path: e.Path, Prev: e.CID, Old: e.Record, FirstSeen: e.FirstSeen, OddPrev: e.Odd}
 }
 
 // held reads the whole copy that a change starts from. A damaged one gets here
@@ -151,6 +152,23 @@ func (s *Shard) StoredOps(base *actor.State, action atp.Action) Ops {
 			}
 			if err != nil {
 				return err
+			}
+		}
+		return nil
+	}
+}
+
+// storedIn shows a copy's records of some collections as creates. It reads no other packs, so only checksums vouch for them.
+func (s *Shard) storedIn(base *actor.State, wanted collections.Filter) Ops {
+	return func(fn func(atp.Op) error) error {
+		for _, paths := range wanted.Ranges("") {
+			for e, err := range s.View.Records(base.Copy, paths.Lo, paths.Hi, false) {
+				if err == nil {
+					err = fn(created(e))
+				}
+				if err != nil {
+					return err
+				}
 			}
 		}
 		return nil

@@ -32,7 +32,7 @@ func (s *Shard) CheckCommit(c verify.Commit) error {
 // asKept leaves out a record of a collection that the copy does not keep.
 func (p *Prepared) asKept(e atp.Entry) atp.Entry {
 	if !p.Keeps(e.Path) {
-		e.Record = nil
+		e.Record, e.FirstSeen = nil, 0
 	}
 	return e
 }
@@ -58,33 +58,38 @@ func countRefused(record atp.Record, cid atp.CID) int64 {
 	return 0
 }
 
-// PutOps writes ops as rows on top of a copy. It must follow the last spill. An op must have its old record if that was refused.
+// PutOps writes ops as rows on top of a copy. It must follow the last spill. An op must have its FirstSeen, and its old record if that was refused.
 func (p *Prepared) PutOps(copyID uint64, ops []atp.Op) (added actor.Counts) {
 	p.rows = ops
 	for _, op := range ops {
 		kept := p.Keeps(op.Path)
 		if !kept {
-			op.Record = nil
+			op.Record, op.FirstSeen = nil, 0
 		}
 		added.Refused += countRefused(op.Record, op.CID) - countRefused(op.Old, op.Prev)
 		p.Writes.PutOp(copyID, op)
 		switch op.Action {
 		case atp.Create:
-			added = added.Plus(1, kept)
+			added = added.Plus(1, kept).Seen(1, op.FirstSeen)
 		case atp.Delete:
-			added = added.Plus(-1, kept)
+			added = added.Plus(-1, kept).Seen(-1, op.FirstSeen)
 		}
 	}
 	return added
 }
 
-// Pack writes sorted records into a new copy, and counts them.
-func (p *Prepared) Pack(copyID uint64, walk func(func(atp.Entry) error) error) (packed actor.Counts, err error) {
+// Pack writes sorted records into a new copy, and counts them. Each keeps the time at which its path was first seen in base.
+func (p *Prepared) Pack(base *actor.State, copyID uint64, walk func(func(atp.Entry) error) error) (packed actor.Counts, err error) {
 	packer := store.NewPacker(copyID)
 	defer packer.Close()
-	err = walk(func(e atp.Entry) error {
+	firstSeen, stop := p.shard.View.FirstSeen(base)
+	defer stop()
+	err = walk(func(e atp.Entry) (err error) {
+		if e.FirstSeen, err = firstSeen(e.Path); err != nil {
+			return err
+		}
 		e = p.asKept(e)
-		packed = packed.Plus(1, e.Record != nil || p.Keeps(e.Path))
+		packed = packed.Plus(1, e.Record != nil || p.Keeps(e.Path)).Seen(1, e.FirstSeen)
 		packed.Refused += countRefused(e.Record, e.CID)
 		if err := p.storable(e); err != nil {
 			return err

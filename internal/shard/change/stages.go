@@ -4,6 +4,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // draftAhead lets a change's draft write stages ahead, and read what came before.
@@ -11,9 +12,12 @@ type draftAhead struct {
 	*Prepared
 	base    *actor.State
 	pending *store.Pending
+	blank   bool            // the app in hand has no rows of the repo from before the change
 	shown   int             // so many of its stages are in the store
 	rows    *layers.AppRows // once a read has opened them
 }
+
+func (d *draftAhead) Packs() bool { return d.shard.Log.Version() >= version.Seventh }
 
 func (d *draftAhead) Writes() (*store.Writes, error) {
 	err := d.spill()
@@ -21,8 +25,8 @@ func (d *draftAhead) Writes() (*store.Writes, error) {
 }
 
 func (d *draftAhead) Earlier(k []byte, stages []layers.Layer) (_ []byte, err error) {
-	if d.base.Rev == 0 && len(stages) == 0 {
-		return nil, nil // No app has seen the repo.
+	if d.blank && len(stages) == 0 {
+		return nil, nil
 	}
 	stack := d.shard.Log.Stack()
 	if len(stages) == 0 && d.rows == nil {
@@ -42,6 +46,12 @@ func (d *draftAhead) Earlier(k []byte, stages []layers.Layer) (_ []byte, err err
 			return nil, err
 		}
 		stack.Learn(d.rows)
+		if len(stages) == 0 { // The store's way would first index the open layer.
+			if value, known := stack.Private(d.shard.View, k); known {
+				d.closeRows()
+				return value, nil
+			}
+		}
 	}
 	if d.paced {
 		defer d.closeRows() // A large change would hold on to the store's memtables for minutes.

@@ -5,7 +5,6 @@ package entry
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -32,6 +32,7 @@ var ErrStopped = errors.New("the shard's leader has stopped")
 type Lead interface {
 	Context() context.Context
 	Propose(repr []byte, applied func())
+	SideLoad(repr []byte, spread func()) (lean []byte, release func())
 	Committed() time.Time
 	Confirm(context.Context) error
 	Strained() bool
@@ -277,6 +278,7 @@ func (l *Log) NewRepo() (id uint32) {
 }
 
 func (l *Log) tick() {
+	syncx.GrowStack()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.open != nil && l.ctx.Err() == nil {
@@ -298,7 +300,7 @@ func (l *Log) closeLocked() {
 	}
 	repr := e.Repr()
 	if &repr[0] == &l.draft[0] {
-		repr = slices.Clone(repr)
+		repr = store.ChangesTogether(repr)
 	}
 	l.open, l.dirty, l.inFlight = nil, false, append(l.inFlight, t)
 	l.Lead.Propose(repr, func() { l.applied(t) })

@@ -6,9 +6,7 @@ import (
 	"fmt"
 
 	"github.com/larkfeed/atmirror/internal/actor"
-	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/verify"
@@ -59,7 +57,7 @@ func (s *Shard) Reprieve(ctx context.Context, did string) bool {
 func rewrite(p *change.Prepared, did string, base *actor.State, commit string, walk func(func(atp.Entry) error) error) (change.Update, error) {
 	var tree verify.RootBuilder
 	copyID := p.NewID()
-	packed, err := p.Pack(copyID, func(fn func(atp.Entry) error) error {
+	packed, err := p.Pack(base, copyID, func(fn func(atp.Entry) error) error {
 		return walk(func(e atp.Entry) error { return errors.Join(tree.AddEntry(e), fn(e)) })
 	})
 	if err != nil {
@@ -68,7 +66,7 @@ func rewrite(p *change.Prepared, did string, base *actor.State, commit string, w
 		return nil, fmt.Errorf("%w: no records give the tree that was signed", verify.ErrMalformed)
 	}
 	if base.Damaged {
-		p.Logged = changelog.Repaired(new(change.Describe(app.Status, did, base)))
+		p.Mended(did, base, packed)
 	}
 	return func(r *actor.Repo, w actor.World) {
 		if r.Packed(copyID, packed); r.Damaged {

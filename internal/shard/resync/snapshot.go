@@ -49,7 +49,7 @@ func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 				ops = change.OpsOf(small)
 			} else if errors.Is(err, change.ErrLarge) {
 				copyID, fresh = p.NewID(), true
-				packed, err = p.Pack(copyID, func(fn func(atp.Entry) error) error { return x.Walk(head.Data, fn) })
+				packed, err = p.Pack(base, copyID, func(fn func(atp.Entry) error) error { return x.Walk(head.Data, fn) })
 			}
 			if err == nil && !base.Loaded() && !x.InMemory() {
 				ops, err = p.PackedOps(copyID)

@@ -27,6 +27,8 @@ const (
 	slotsPerPage        = 256
 	// together is how many identities are looked for side by side.
 	together = 32
+	// stepRows take a load well under a millisecond.
+	stepRows = 16 * together
 	// readsBesideLoad is how many single reads a second may compete with a load.
 	readsBesideLoad = 32
 )
@@ -57,6 +59,7 @@ type Cache struct {
 	written [256]uint64 // the value of writes when a DID in this class last changed
 
 	besideLoad atomic.Pointer[rate.Limiter] // nil unless a load is expected
+	loadFrom   []byte                       // the DID at which it goes on
 }
 
 // identitySlot has no pointers, so that the collector need not look at millions of them.
@@ -159,6 +162,10 @@ func (c *Cache) ExpectLoad() {
 	c.besideLoad.Store(rate.NewLimiter(readsBesideLoad, readsBesideLoad))
 }
 
+// Loading reports whether the expected load has yet to end. It also ends when the cache is emptied,
+// since a snapshot may then fill the shard unseen.
+func (c *Cache) Loading() bool { return c.besideLoad.Load() != nil }
+
 // Admits reports whether n calls of Read may go ahead now. A read from the store costs as much
 // as loading a hundred identities, so until the load has ended most had better wait.
 func (c *Cache) Admits(n int) bool {
@@ -166,15 +173,33 @@ func (c *Cache) Admits(n int) bool {
 	return pace == nil || pace.AllowN(time.Now(), min(n, readsBesideLoad))
 }
 
-// Load fills the cache by one scan of v, which must read the database itself.
-func (c *Cache) Load(v store.View, stopped func() bool) error {
-	defer c.besideLoad.Store(nil)
-	mark := c.Mark()
-	header, err := v.Header()
-	if err != nil {
-		return err
+// Load fills the cache from v, which must read the database itself. Once stopped, it goes on at the next call.
+func (c *Cache) Load(v store.View, stopped func() bool) (err error) {
+	if c.loadFrom == nil {
+		var header store.Header
+		header, err = v.Header()
+		c.reserve(int(header.LastRepo))
 	}
-	c.reserve(int(header.LastRepo))
+	// Each write makes a scan's rows worthless for one class of DIDs, so another scan takes over.
+	for mark := c.Mark(); err == nil && c.Loading(); mark = c.Mark() {
+		paused := false
+		c.loadFrom, err = c.scan(v, mark, func() bool {
+			paused = stopped()
+			return paused || c.Mark() != mark
+		})
+		if c.loadFrom == nil {
+			break
+		} else if paused && err == nil {
+			return nil
+		}
+	}
+	c.loadFrom = nil
+	c.besideLoad.Store(nil)
+	return err
+}
+
+// scan keeps rows from loadFrom on. If it is stopped before their end, and the cache has room, it returns the last DID.
+func (c *Cache) scan(v store.View, mark uint64, stopped func() bool) (last []byte, err error) {
 	var rows []identityRow
 	var values []byte
 	keepRows := func() (full bool) {
@@ -183,16 +208,24 @@ func (c *Cache) Load(v store.View, stopped func() bool) error {
 		return full
 	}
 	defer keepRows()
-	return v.ScanValues(v.Shard.Key(kv.TagIdentity), nil, func(did, value []byte) error {
+	read := 0
+	err = v.ScanValues(v.Shard.Key(kv.TagIdentity), c.loadFrom, func(did, value []byte) error {
 		values = append(values, value...)
 		multikey, host, err := store.SplitIdentity(values[len(values)-len(value):])
 		if err != nil {
 			return err
-		} else if rows = append(rows, identityRow{digestDID(did), multikey, host}); len(rows) < together {
+		}
+		rows = append(rows, identityRow{digestDID(did), multikey, host})
+		if read++; read%together != 0 {
 			return nil
 		}
-		return store.StopUnless(!keepRows() && !stopped())
+		full := keepRows()
+		if !full && read%stepRows == 0 && stopped() {
+			last = bytes.Clone(did)
+		}
+		return store.StopUnless(!full && last == nil)
 	})
+	return last, err
 }
 
 // reserve makes room in the index, whose growing by steps would be a third of a load.
@@ -242,6 +275,7 @@ func (c *Cache) drop(did didDigest) {
 
 func (c *Cache) resetLocked() {
 	c.index, c.pages, c.asked, c.used, c.hand, c.hosts, c.hostIDs = nil, nil, nil, 0, 0, nil, nil
+	c.besideLoad.Store(nil)
 	c.writes++
 	for i := range c.written {
 		c.written[i] = c.writes

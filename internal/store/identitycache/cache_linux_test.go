@@ -63,6 +63,7 @@ func BenchmarkColdIdentities(b *testing.B) {
 	var all errgroup.Group
 	for s := range caches {
 		caches[s].SetSize(4 << 30 / shards)
+		caches[s].ExpectLoad()
 	}
 	next := atomic.Int64{}
 	for range runtime.GOMAXPROCS(0) {

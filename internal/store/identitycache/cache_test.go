@@ -59,7 +59,10 @@ func (m *identities) check(did string) {
 	require.Equal(m.T, want, have, did)
 }
 
-func (m *identities) load() { require.NoError(m.T, m.cache.Load(m.View, func() bool { return false })) }
+func (m *identities) load() {
+	m.cache.ExpectLoad()
+	require.NoError(m.T, m.cache.Load(m.View, func() bool { return false }))
+}
 
 func TestCachedIdentitiesAgreeWithTheStates(t *testing.T) {
 	storetest.EachSeed(t, 8, func(t *testing.T, d *storetest.Disk) {
@@ -194,4 +197,40 @@ func BenchmarkIdentities(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestALoadOutlastsWritesAndPausesButNotAWipe(t *testing.T) {
+	t.Parallel()
+	const count = 4*stepRows + 5
+	did := func(i int) string { return fmt.Sprintf("did:web:%04d", i) }
+	m := newIdentities(storetest.NewDisk(t, 0), 2*count)
+	for i := range count {
+		m.put(did(i), 1+i, "https://host")
+	}
+	m.cache.ExpectLoad()
+	steps, calls := 0, 0
+	for ; m.cache.Loading(); calls++ {
+		require.NoError(t, m.cache.Load(m.View, func() bool {
+			steps++
+			for i := range 100 {
+				m.put(did(count-1-i), steps, "https://other")
+			}
+			return steps == 2
+		}))
+	}
+	require.Equal(t, 2, calls)
+	require.InDelta(t, count, len(m.cache.index), 110, "only the rows that were written after their reading are missing")
+	for i := range count {
+		m.check(did(i))
+	}
+
+	m.cache.SetSize(2 * count * cachedIdentityBytes)
+	m.cache.ExpectLoad()
+	require.NoError(t, m.cache.Load(m.View, func() bool {
+		m.wipe()
+		m.put(did(count), 1, "https://host")
+		return false
+	}))
+	require.False(t, m.cache.Loading())
+	require.Empty(t, m.cache.index)
 }

@@ -3,6 +3,9 @@ package layers
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
@@ -40,24 +43,56 @@ func (s Space) index(dst kv.Key, name []byte) kv.Key {
 // indexSuffix is the length of what follows the escaped name in an index key.
 const indexSuffix = 6
 
-// A wide key is a row's in the index. It is a name, then 0, 1, a repo and a shard. So an entry's is its key and its
-// shard. A counter's repo is 0, and its key is escaped, so that all the shares of one lie side by side.
+// A wide key is a row's in the index. It is a name, then 0, 1, a repo and a shard. So an entry's is its key, with an
+// appTag, and its shard. A counter's repo is 0, and its key is escaped, so that all the shares of one lie side by side.
 const (
 	wideSuffix = indexSuffix + 2
 	nameEnd    = 1 << 48 // as the suffix starts
 )
 
+// appTag follows the kind in a wide key. Each shard numbers its own apps, so this keeps apart those that have one ID in different shards.
+type appTag [4]byte
+
+// tagOf hashes the name and version of the app that has an ID. An app loses its name only once nobody can read it.
+func tagOf(apps []store.App, id uint32) appTag {
+	var found store.App
+	if i := slices.IndexFunc(apps, func(a store.App) bool { return a.ID == id }); i >= 0 {
+		found = apps[i]
+	}
+	var sum [8]byte
+	binary.BigEndian.PutUint64(sum[:], xxhash.Sum64String(found.Name)+uint64(found.Version)<<32)
+	return appTag(sum[:])
+}
+
 // widen appends the wide key of a shard's counter or index entry.
-func widen(dst kv.Key, k []byte, s store.Shard) kv.Key {
-	switch _, rest := splitApp(k); rest[0] {
+func widen(dst kv.Key, k []byte, tag appTag, s store.Shard) kv.Key {
+	_, rest := splitApp(k)
+	for _, b := range k[:len(k)-len(rest)] {
+		dst = append(dst, b)
+	}
+	switch dst = append(dst, rest[0], tag[0], tag[1], tag[2], tag[3]); rest[0] {
 	case kindIndex:
-		return binary.BigEndian.AppendUint16(append(dst, k...), uint16(s))
+		return binary.BigEndian.AppendUint16(append(dst, rest[1:]...), uint16(s))
 	case kindCounter:
-		dst = append(dst, k[:len(k)-len(rest)]...).Escaped(rest)
+		dst = dst.Escaped(rest[1:])
 	default:
-		dst = append(dst, k...)
+		dst = append(dst, rest[1:]...)
 	}
 	return dst.U64(nameEnd | uint64(s))
+}
+
+// untagged returns a span of one app's keys of one kind without their tag, as a shard has them.
+func untagged(s kv.Span) kv.Span {
+	_, rest := splitApp(s.Lo)
+	start := kv.Key(s.Lo[:len(s.Lo)-len(rest)+1]).Clip()
+	tagged := s.Lo[:len(start)+len(appTag{})]
+	if hi, within := bytes.CutPrefix(s.Hi, tagged); within {
+		s.Hi = append(start, hi...)
+	} else {
+		s.Hi = start.End()
+	}
+	s.Lo = append(start, s.Lo[len(tagged):]...)
+	return s
 }
 
 func shardOf(wide []byte) store.Shard {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
@@ -16,6 +17,7 @@ type AppRows struct {
 	view    store.View
 	list    layerList
 	it      *pebble.Iterator // all layers share it
+	values  bulk.Reader      // for it
 	page    pageReader
 	open    *bundles         // the open layer, once it has been read
 	cursors []*[]layerCursor // to give back
@@ -55,6 +57,7 @@ func (r *AppRows) release() {
 	if r.it != nil {
 		r.fail(r.it.Close())
 		r.it = nil
+		r.values.Close()
 	}
 }
 
@@ -68,6 +71,7 @@ func (r *AppRows) fail(err error) {
 func (r *AppRows) between(lo, hi []byte) *pebble.Iterator {
 	if r.it == nil {
 		var err error
+		r.values = bulk.NewReader(r.view.Reader)
 		r.it, err = r.view.Reader.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
 		must(err) // It has no cause to fail, and panics itself on a closed store.
 	} else {
@@ -80,10 +84,13 @@ func (r *AppRows) between(lo, hi []byte) *pebble.Iterator {
 func (r *AppRows) bounded(prefix kv.Key) *pebble.Iterator { return r.between(prefix, prefix.End()) }
 
 func (r *AppRows) value() []byte {
-	value, err := r.it.ValueAndErr()
+	value, err := r.values.At(r.it)
 	r.fail(err)
 	return value
 }
+
+// Unwrap lets [bulk.Of] find the store.
+func (m *Moment) Unwrap() pebble.Reader { return m.of.db }
 
 // layersOf returns those that may have rows of an app, oldest first.
 func (r *AppRows) layersOf(app uint32) []Layer {
@@ -100,6 +107,7 @@ func (r *AppRows) find(l *Layer, keys [][]byte, fn func(i int, found kv.Row)) {
 	var it *pebble.Iterator
 	var at kv.Key
 	prefix, inBlock := 0, false
+	r.page.tails = r.tailsOf(l, true)
 	for i, k := range keys {
 		if l.inBlocks() && appKind(k) != kindIndex && !r.summary(l).mayHave(k) {
 			continue

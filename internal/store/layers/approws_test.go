@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"os"
 	"slices"
@@ -55,6 +56,7 @@ func NewAppModel(d *storetest.Disk) *AppModel {
 	var installing sync.Mutex
 	m.merger = &Merger{
 		DB: d.DB, FS: d.FS, Dir: "merges",
+		Indexing: func() bool { return crc32.ChecksumIEEE([]byte(d.T.Name()))%3 != 0 }, // Most tests and seeds pack their layers.
 		Hold: func(s store.Shard) (Guard, error) {
 			if s != d.Shard {
 				return nil, os.ErrNotExist
@@ -118,6 +120,12 @@ func (m *AppModel) MergeAll() { m.MergeRange(0, len(m.Layers())) }
 func (l Layer) Rows() int64    { return l.rows }
 func (l Layer) HasPurge() bool { return l.apps&purgeBit != 0 }
 
+// Packing decides whether its layers are packed from now on.
+func (m *AppModel) Packing(packs bool) *AppModel {
+	m.merger.Indexing = func() bool { return packs }
+	return m
+}
+
 // testChange is one repo's change.
 type testChange struct {
 	*Draft
@@ -131,6 +139,7 @@ func (m *AppModel) Begin(repo uint32) *testChange {
 	return c
 }
 
+func (c *testChange) Packs() bool                    { return c.m.merger == nil || c.m.merger.Indexing() }
 func (c *testChange) NewID() uint64                  { c.m.LastID++; return c.m.LastID }
 func (c *testChange) Writes() (*store.Writes, error) { return c.writes, nil }
 
@@ -157,6 +166,18 @@ func (c *testChange) Publish() {
 	if m.entries, m.pending[c.Repo] = append(m.entries, entry), append(m.pending[c.Repo], c.writes); stages != nil {
 		m.Settle()
 	}
+}
+
+// PublishNeeding is Publish, and returns the cluster version that its stages need.
+func (c *testChange) PublishNeeding() int {
+	c.Publish()
+	return c.m.Shard.VersionIn(c.writes.Repr())
+}
+
+// IndexEmpty writes an entry without a value, as the model should then have it.
+func (c *testChange) IndexEmpty(name string) {
+	c.Index(Space{testApps[0], c.Repo}, []byte(name), []byte{})
+	c.m.Index[Place{testApps[0], c.Repo, name}] = ""
 }
 
 // name has the bytes that an index key must escape, and a long shared start.

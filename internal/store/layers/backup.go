@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/codec"
@@ -67,6 +68,7 @@ type sentLayer struct {
 	layerID                 // in the backup
 	from    layerID         // in the store, or zero if a layer of the base is to be deleted
 	purged  *roaring.Bitmap // if set, the repos whose rows are left out
+	tails   []byte          // of those rows, which are cut from its summary
 }
 
 // PlanBackup keeps the base's layers as far as the last one that ends where one of today's does.
@@ -96,7 +98,11 @@ func PlanBackup(v store.View, base *BackupNote) (Backup, error) {
 	for _, l := range rest {
 		sent := sentLayer{from: l.layerID}
 		if r.mayHoldAny(&l, purged) {
-			sent.purged, l.rows = purged, 0
+			sent.purged, sent.tails, l.rows = purged, r.tailsOf(&l, false), 0
+		}
+		if len(sent.tails) > 0 {
+			whole := r.storedSummary(&l)
+			l.summary, l.loaded = xxhash.Sum64(withoutTails(whole, sent.tails)), nil
 		}
 		if l.tag == kv.TagMerged {
 			lastMerged++
@@ -110,6 +116,8 @@ func PlanBackup(v store.View, base *BackupNote) (Backup, error) {
 	b.list = layerList{layerHead: layerHead{open: r.list.open, published: r.list.published}, closed: layers[:len(layers)-1], taken: r.list.published}
 	return b, r.Close()
 }
+
+func withoutTails(summary, tails []byte) []byte { return summary[:max(0, len(summary)-len(tails))] }
 
 // purgedRepos returns the repos whose marks have yet to reach the oldest layer.
 func (r *AppRows) purgedRepos(layers []Layer) *roaring.Bitmap {
@@ -152,11 +160,14 @@ func (b *Backup) Write(out BackupWriter, tag byte) {
 			continue
 		}
 		from, filter := l.from.prefix(nil, b.shard), purgeFilter{purged: l.purged}
+		filter.in.tails = l.tails
 		out.Each(from, from.End(), func(k, value []byte) {
 			to = append(to[:len(from)], k[len(from):]...)
 			switch rest := k[len(from):]; {
-			case l.purged == nil || l.inBlocks() && rest[0] == partSummary:
+			case l.purged == nil:
 				out.Put(to, value)
+			case l.inBlocks() && rest[0] == partSummary:
+				out.Put(to, withoutTails(value, l.tails))
 			case !l.inBlocks() && bundleNumber(rest) != 0:
 				left, err := bundleWithout(value, filter.drops)
 				out.Fail(err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/shardbackup"
@@ -45,13 +46,17 @@ func backUp(m *layers.AppModel, chain *savedChain) *savedChain {
 	m.Write(b.Record)
 	section, previous := 0, ""
 	scan := func(lo, hi []byte, fn func([]byte) error) error {
+		values := bulk.NewReader(view)
+		defer values.Close()
 		it, err := view.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
 		require.NoError(m.T, err)
 		defer it.Close()
 		w := m.Shard.NewWrites()
 		for ok := it.First(); ok; ok = it.Next() {
-			w.Set(it.Key(), it.Value())
-			next.bulk += section * len(it.Value())
+			value, err := values.At(it)
+			require.NoError(m.T, err)
+			w.Set(it.Key(), value)
+			next.bulk += section * len(value)
 		}
 		return fn(w.Repr())
 	}

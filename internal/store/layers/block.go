@@ -18,7 +18,7 @@ import (
 // or longShared if a varint says so. Then come the length of the rest of the name, that rest, an index entry's
 // repo, and the value after its length plus one, which is zero for a deletion. Flags say which are left out.
 //
-// In a wide block, which is the index's, every row has a shard in the repo's place: twice its number, plus one if a repo follows.
+// From cluster version 7, only bundles and the stages made of them are in such blocks. The others are packed (postings.go).
 const (
 	sameLength = 1 << 5
 	sameRepo   = 1 << 6
@@ -52,8 +52,7 @@ type blockWriter struct {
 	out   []byte
 	last  []byte // key
 	name  int    // so much of last is its name
-	repo  uint64 // in a wide block, with the shard below it
-	wide  bool
+	repo  uint64
 	value []byte // within out
 	// deleted describes the last row too.
 	deleted bool
@@ -61,9 +60,7 @@ type blockWriter struct {
 
 func (w *blockWriter) add(r *kv.Row, isIndex bool) {
 	name, repo := r.Key, w.repo
-	if w.wide {
-		name, repo = name[:len(name)-wideSuffix], binary.BigEndian.Uint64(name[len(name)-wideSuffix:])&^nameEnd
-	} else if isIndex {
+	if isIndex {
 		name, repo = name[:len(name)-indexSuffix], uint64(binary.BigEndian.Uint32(name[len(name)-4:]))
 	}
 	shared := atp.SharedPrefix(w.last[:w.name], name)
@@ -78,15 +75,10 @@ func (w *blockWriter) add(r *kv.Row, isIndex bool) {
 		out = binary.AppendUvarint(out, uint64(len(name)-shared))
 	}
 	out = appendShort(out, name[shared:])
-	switch {
-	case repo == w.repo:
+	if repo == w.repo {
 		head |= sameRepo
-	case !w.wide:
+	} else {
 		out = binary.AppendUvarint(out, repo)
-	case repo>>16 == 0:
-		out = binary.AppendUvarint(out, 2*repo)
-	default:
-		out = binary.AppendUvarint(binary.AppendUvarint(out, 2*(repo&0xffff)+1), repo>>16)
 	}
 	switch {
 	case r.Deleted == w.deleted && (len(r.Value)+len(w.value) == 0 || string(r.Value) == string(w.value)):
@@ -115,21 +107,26 @@ type blockReader struct {
 	owner  uint64 // the repo, and below it any shard
 	wide   bool
 	failed bool
+	left   int // of packed rows
+	unpacker
 }
 
 func (r *blockReader) reset(block []byte) {
-	*r = blockReader{Row: kv.Row{Key: r.Key[:0], Value: []byte{}}, block: block, wide: r.wide}
+	r.Row, r.block = kv.Row{Key: r.Key[:0], Value: []byte{}}, block
+	r.at, r.name, r.kindAt, r.owner, r.left, r.tail, r.wide, r.failed = 0, 0, 0, 0, 0, nil, false, false
 }
 
 // number reads a varint of up to 32 bits.
-func (r *blockReader) number() uint32 {
+func (r *blockReader) number() uint32 { return uint32(r.longNumber()) }
+
+func (r *blockReader) longNumber() uint64 {
 	n, size := binary.Uvarint(r.block[r.at:])
 	if size <= 0 {
 		r.failed = true
 		return 0
 	}
 	r.at += size
-	return uint32(n)
+	return n
 }
 
 func (r *blockReader) take(n int) []byte {
@@ -142,8 +139,13 @@ func (r *blockReader) take(n int) []byte {
 }
 
 func (r *blockReader) next() bool {
-	if r.at >= len(r.block) || r.failed {
+	switch {
+	case r.left > 0:
+		return r.nextPacked()
+	case r.at >= len(r.block) || r.failed:
 		return false
+	case r.at == 0 && isPacked(r.block):
+		return r.firstPacked()
 	}
 	head := r.block[r.at]
 	r.at++
@@ -157,26 +159,34 @@ func (r *blockReader) next() bool {
 	}
 	rest := r.take(length)
 	if head&sameRepo == 0 {
-		if n := uint64(r.number()); !r.wide {
-			r.owner = n << 16
-		} else if r.owner = n >> 1; n&1 != 0 {
-			r.owner |= uint64(r.number()) << 16
-		}
+		r.owner = uint64(r.number()) << 16
 	}
 	if head&sameValue == 0 {
-		n := int(r.number())
-		r.Value, r.Deleted = r.take(max(n, 1)-1), n == 0
+		r.readValue(int(r.number()))
 	}
 	if r.failed {
 		return false
 	}
-	if cap(r.Key) < shared+length+shortBytes {
-		r.Key = slices.Grow(r.Key, length+usualKeyBytes)
+	r.setName(shared, shared, rest)
+	return true
+}
+
+// readValue takes a length plus one, or zero for a deletion.
+func (r *blockReader) readValue(n int) { r.Value, r.Deleted = r.take(max(n, 1)-1), n == 0 }
+
+// setName ends the key after so many known bytes, of which some are shared with the key before.
+func (r *blockReader) setName(shared, known int, rest []byte) {
+	if cap(r.Key) < known+len(rest)+tailBytes+shortBytes {
+		r.Key = slices.Grow(r.Key, len(rest)+usualKeyBytes)
 	}
-	k := appendShort(r.Key[:shared], rest)
+	k := appendShort(r.Key[:known], rest)
 	if r.name, r.shared = len(k), shared; shared <= r.kindAt {
 		_, fromKind := splitApp(k)
 		r.kind, r.kindAt = appKind(k), len(k)-len(fromKind)
+	}
+	if r.tail != nil {
+		k = k[:len(k)+tailBytes]
+		*(*[tailBytes]byte)(k[len(k)-tailBytes:]) = [tailBytes]byte(r.tail)
 	}
 	end, suffix := len(k), uint64(0)
 	if r.wide {
@@ -188,7 +198,6 @@ func (r *blockReader) next() bool {
 	binary.BigEndian.PutUint64(after, suffix)
 	binary.BigEndian.PutUint64(after[8:], 0)
 	r.Key = r.Key[:end]
-	return true
 }
 
 func (r *blockReader) err() error {

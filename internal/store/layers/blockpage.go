@@ -25,17 +25,31 @@ const (
 type pageWriter struct {
 	blockWriter
 	start int // of the last block in out
+
+	mark   byte // of its blocks, if they are packed
+	packer packer
+	tails  *tailTable // if set, some blocks are numbered
+	open   bool       // out has only the first row of the last block
 }
 
 func (w *pageWriter) reset() {
-	*w = pageWriter{blockWriter: blockWriter{out: w.out[:0], last: w.last[:0], wide: w.wide}}
+	*w = pageWriter{blockWriter: blockWriter{out: w.out[:0], last: w.last[:0]}, mark: w.mark, tails: w.tails, packer: packer{columns: w.packer.columns, bytes: w.packer.bytes[:0]}}
 }
 
 func (w *pageWriter) add(r *kv.Row, isIndex bool) {
-	if size := len(w.out) - w.start; w.start == 0 || size >= blockBytes && size <= math.MaxUint16 {
-		w.startBlock()
+	switch {
+	case w.mark == wideMark:
+		w.pack(r, wideSuffix)
+	case w.mark == packedMark && isIndex:
+		w.pack(r, indexSuffix)
+	case w.mark == packedMark:
+		w.pack(r, 0)
+	default:
+		if size := len(w.out) - w.start; w.start == 0 || size >= blockBytes && size <= math.MaxUint16 {
+			w.startBlock()
+		}
+		w.blockWriter.add(r, isIndex)
 	}
-	w.blockWriter.add(r, isIndex)
 }
 
 func (w *pageWriter) startBlock() {
@@ -44,7 +58,7 @@ func (w *pageWriter) startBlock() {
 	} else {
 		binary.BigEndian.PutUint16(w.out[w.start-lengthSize:], uint16(len(w.out)-w.start))
 	}
-	w.blockWriter = blockWriter{out: binary.BigEndian.AppendUint16(w.out, 0), last: w.last[:0], wide: w.wide}
+	w.blockWriter = blockWriter{out: binary.BigEndian.AppendUint16(w.out, 0), last: w.last[:0]}
 	w.start = len(w.out)
 }
 
@@ -96,14 +110,27 @@ func (r *pageReader) next() bool {
 
 // nextBlockKey returns the first key of the next block, or nil if there is none that can be read.
 func (r *pageReader) nextBlockKey() []byte {
-	if r.later != nil {
-		block, _ := cutBlock(r.later)
-		r.peek.wide = r.wide
-		if r.peek.reset(block); r.peek.next() {
-			return r.peek.Key
-		}
+	if r.later == nil {
+		return nil
+	}
+	block, _ := cutBlock(r.later)
+	return r.firstKey(block)
+}
+
+// firstKey returns that of any block, or nil if it cannot be read.
+func (r *pageReader) firstKey(block []byte) []byte {
+	if isPacked(block) {
+		return firstPackedKey(block)
+	} else if r.peek.reset(block); r.peek.next() {
+		return r.peek.Key
 	}
 	return nil
+}
+
+// beginsBefore reports whether a block is known to begin no later than a key.
+func (r *pageReader) beginsBefore(block, k []byte) bool {
+	first := r.firstKey(block)
+	return first != nil && bytes.Compare(first, k) <= 0
 }
 
 // skipBlocksBefore passes over blocks that end before a key, and reports whether there were any.

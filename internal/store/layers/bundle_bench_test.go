@@ -27,7 +27,7 @@ func BenchmarkOpenLayer(b *testing.B) {
 		require.NoError(b, err)
 		for i := range likes {
 			change := v.Shard.NewWrites()
-			d := NewDraft(v.Shard, 1, pinnedAhead{change})
+			d := NewDraft(v.Shard, 1, pinnedAhead{w: change})
 			d.Add(Space{1, 1}, post(i), 1)
 			d.Index(Space{1, 1}, post(i), []byte{})
 			_, err := d.Finish(true)

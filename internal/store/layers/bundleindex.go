@@ -221,6 +221,18 @@ func (b bundles) find(keys [][]byte, fn func(i int, found kv.Row)) {
 	}
 }
 
+// keysIn returns how many keys a span has, with those of any later bundles.
+func (b bundles) keysIn(s kv.Span) int {
+	x := b.index
+	if x == nil {
+		return 0
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.sortLocked()
+	return x.placeLocked(x.sorted, s.Hi) - x.placeLocked(x.sorted, s.Lo)
+}
+
 // scan visits a span's rows while fn returns true, and reports whether it always did. fn must read no app rows.
 func (b bundles) scan(s kv.Span, fn func(kv.Row) bool) (ended bool) {
 	x := b.index

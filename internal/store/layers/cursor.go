@@ -3,6 +3,7 @@ package layers
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
@@ -14,7 +15,7 @@ type layerCursor struct {
 	layer   Layer
 	span    kv.Span // what is left to fetch
 	ahead   int     // bytes to fetch next time
-	merging int     // what a merge keeps ahead at
+	merging int     // the most that mergeRows lets ahead be
 	begun   bool
 	ended   bool // there is nothing left to fetch
 
@@ -76,27 +77,47 @@ func (c *layerCursor) next(r *AppRows) bool {
 		case len(c.blocks) == 0:
 			c.fetchBlocks(r)
 		default:
-			c.decode(r)
+			c.decode(r, c.wanted)
 		}
 	}
 	return true
 }
 
 // skipTo moves on to the first row in a span, which is what is left of the cursor's. It looks only among
-// the rows in hand: seeking afresh costs no more than reading on.
+// the rows and blocks in hand: seeking afresh costs no more than reading on.
 func (c *layerCursor) skipTo(r *AppRows, s kv.Span) bool {
-	for ; c.at < len(c.rows); c.at++ {
-		if k := c.rows[c.at].Key; s.Reverse && bytes.Compare(k, s.Hi) < 0 || !s.Reverse && bytes.Compare(k, s.Lo) >= 0 {
+	reached := func(k []byte) bool {
+		return s.Reverse && bytes.Compare(k, s.Hi) < 0 || !s.Reverse && bytes.Compare(k, s.Lo) >= 0
+	}
+	for near := 0; c.at < len(c.rows); near, c.at = near+1, c.at+1 {
+		if rest := c.rows[c.at:]; reached(rest[0].Key) {
+			return true
+		} else if near == 2 { // Most skips are short.
+			c.at += sort.Search(len(rest), func(i int) bool { return reached(rest[i].Key) }) - 1
+		}
+	}
+	// Forwards, a block is behind if the next one begins before the span does.
+	for len(c.blocks) > 0 && s.Reverse && !reached(r.page.firstKey(c.blocks[0])) || len(c.blocks) > 1 && !s.Reverse && r.page.beginsBefore(c.blocks[1], s.Lo) {
+		c.blocks = c.blocks[1:]
+	}
+	for len(c.blocks) > 0 && r.err == nil {
+		wanted := c.wanted
+		if c.rows, c.at = c.rows[:0], 0; s.Reverse {
+			wanted.Hi = s.Hi
+		} else {
+			wanted.Lo = s.Lo
+		}
+		if c.decode(r, wanted); len(c.rows) > 0 {
 			return true
 		}
 	}
-	return (!c.ended || len(c.blocks) > 0) && c.start(r, s, leastAhead)
+	return !c.ended && c.start(r, s)
 }
 
 // start moves to the first row of a span. In reverse, that needs an upper limit.
-func (c *layerCursor) start(r *AppRows, s kv.Span, ahead int) bool {
+func (c *layerCursor) start(r *AppRows, s kv.Span) bool {
 	c.reset(c.layer)
-	c.span, c.wanted, c.ahead = s, s, ahead
+	c.span, c.wanted, c.ahead = s, s, leastAhead
 	return c.next(r)
 }
 
@@ -184,23 +205,24 @@ func (c *layerCursor) addBlocks(r *pageReader, page []byte) (passedLo bool) {
 	return passedLo
 }
 
-func (c *layerCursor) decode(r *AppRows) {
-	block, keys, lo, hi := &r.page.blockReader, turn(&c.keys), c.wanted.Lo, c.wanted.Hi
+func (c *layerCursor) decode(r *AppRows, wanted kv.Span) {
+	block, buffer := &r.page.blockReader, turn(&c.keys)
 	// Growing these by steps would be most of a short scan's work.
-	c.rows, *keys = slices.Grow(c.rows, 32), slices.Grow(*keys, 32*32)
-	for block.reset(c.blocks[0]); block.next(); {
-		if lo != nil {
-			if bytes.Compare(block.Key, lo) < 0 {
-				c.ended = c.ended || c.span.Reverse
-				continue
-			}
-			lo = nil
-		}
-		if hi != nil && bytes.Compare(block.Key, hi) >= 0 {
-			break
-		}
-		c.rows = append(c.rows, kv.Row{Key: keep(keys, block.Key), Value: block.Value, Deleted: block.Deleted})
+	rows, keys := slices.Grow(c.rows, 32), slices.Grow(*buffer, 32*32)
+	c.open(r, block, c.blocks[0])
+	more := block.next()
+	for ; more && bytes.Compare(block.Key, wanted.Lo) < 0; more = block.next() {
+		c.ended = c.ended || c.span.Reverse
 	}
+	beyond := func(k []byte) bool { return wanted.Hi != nil && bytes.Compare(k, wanted.Hi) >= 0 }
+	for ; more && (len(rows)%8 != 0 || !beyond(block.Key)); more = block.next() {
+		keys = appendShort(keys, block.Key)
+		rows = append(rows, kv.Row{Key: slices.Clip(keys[len(keys)-len(block.Key):]), Value: block.Value, Deleted: block.Deleted})
+	}
+	for len(rows) > 0 && beyond(rows[len(rows)-1].Key) {
+		rows = rows[:len(rows)-1]
+	}
+	c.rows, *buffer = rows, keys
 	r.fail(block.err())
 	if c.blocks = c.blocks[1:]; c.span.Reverse {
 		slices.Reverse(c.rows)

@@ -24,6 +24,8 @@ const (
 
 // Ahead is the change that a draft belongs to.
 type Ahead interface {
+	// Packs reports whether the shard's version lets stages have packed blocks.
+	Packs() bool
 	// NewID names a stage.
 	NewID() uint64
 	// Writes returns where a stage's next block is to go.
@@ -40,13 +42,12 @@ type Draft struct {
 	ahead Ahead
 
 	draftSpace
-	small    *draftSpace    // its own, while it has borrowed a large one
-	warmed   byte           // keeps the compiler from dropping inOrder's loads
-	private  map[string]int // the latest of rows for each private key
-	entries  ownEntries
-	repeated int // the last of rows to which a counter was added again
-	stages   []Layer
-	err      error
+	small            *draftSpace // its own, while it has borrowed a large one
+	warmed           byte        // keeps the compiler from dropping inOrder's loads
+	private, entries draftLookup
+	repeated         int // the last of rows to which a counter was added again
+	stages           []Layer
+	err              error
 }
 
 type draftSpace struct {
@@ -122,10 +123,6 @@ func (d *Draft) Purge() {
 func (d *Draft) Put(s Space, name, value []byte) {
 	at := len(d.arena)
 	d.arena = s.private(d.arena, name)
-	if d.private == nil {
-		d.private = map[string]int{}
-	}
-	d.private[string(d.arena[at:])] = len(d.rows)
 	d.add(at, kindFor(value), value)
 }
 
@@ -157,21 +154,6 @@ func (d *Draft) addCounter(at int, delta int64) {
 	var value [8]byte
 	binary.LittleEndian.PutUint64(value[:], uint64(delta))
 	d.add(at, pebble.InternalKeyKindMerge, value[:])
-}
-
-// Get returns a private key's value, or nil.
-func (d *Draft) Get(s Space, name []byte) []byte { return d.read(s.private(nil, name), d.private) }
-
-func (d *Draft) read(k []byte, latest map[string]int) []byte {
-	if i, ok := latest[string(k)]; ok {
-		if d.rows[i].kind == pebble.InternalKeyKindDelete {
-			return nil
-		}
-		return append([]byte{}, d.valueOf(d.rows[i])...)
-	}
-	value, err := d.ahead.Earlier(k, d.stages)
-	d.fail(err)
-	return value
 }
 
 func kindFor(value []byte) pebble.InternalKeyKind {
@@ -224,7 +206,7 @@ func (d *Draft) take(fn func(*kv.Row) error) (err error) {
 			err = fn(&out)
 		}
 	})
-	d.arena, d.rows, d.private, d.entries = d.arena[:0], d.rows[:0], nil, ownEntries{}
+	d.arena, d.rows, d.private, d.entries = d.arena[:0], d.rows[:0], draftLookup{}, draftLookup{}
 	return err
 }
 
@@ -240,7 +222,9 @@ func (d *Draft) stage() {
 		}
 		return err
 	})
-	w.repos.Add(d.Repo)
+	if w.repos.Add(d.Repo); d.ahead.Packs() {
+		w.page.mark, w.page.tails = packedMark, d.expectTails()
+	}
 	d.fail(d.take(w.add))
 	if d.fail(w.finish()); w.rows > 0 {
 		d.stages = append(d.stages, w.Layer)

@@ -1,21 +1,35 @@
 package layers
 
-// ownEntries finds a draft's index entries. Most apps never read one, so it learns of rows only when it is asked.
-type ownEntries struct {
+import "github.com/cockroachdb/pebble/v2"
+
+// draftLookup finds a draft's rows of one kind. A first load seldom reads one, so it learns of rows only when it is asked.
+type draftLookup struct {
 	latest map[string]int // of the draft's rows
-	known  int            // so many rows are in latest
+	known  int            // so many rows have been looked at
 }
 
+// Get returns a private key's value, or nil.
+func (d *Draft) Get(s Space, name []byte) []byte { return d.read(s.private(nil, name), &d.private) }
+
 // Indexed returns the value of the repo's index entry, or nil.
-func (d *Draft) Indexed(s Space, name []byte) []byte {
-	own := &d.entries
-	if own.latest == nil {
-		own.latest = map[string]int{}
-	}
-	for ; own.known < len(d.rows); own.known++ {
-		if k := d.keyOf(d.rows[own.known]); appKind(k) == kindIndex {
-			own.latest[string(k)] = own.known
+func (d *Draft) Indexed(s Space, name []byte) []byte { return d.read(s.index(nil, name), &d.entries) }
+
+func (d *Draft) read(k []byte, own *draftLookup) []byte {
+	for kind := appKind(k); own.known < len(d.rows); own.known++ {
+		if written := d.keyOf(d.rows[own.known]); appKind(written) == kind {
+			if own.latest == nil {
+				own.latest = map[string]int{}
+			}
+			own.latest[string(written)] = own.known
 		}
 	}
-	return d.read(s.index(nil, name), own.latest)
+	if i, ok := own.latest[string(k)]; ok {
+		if d.rows[i].kind == pebble.InternalKeyKindDelete {
+			return nil
+		}
+		return append([]byte{}, d.valueOf(d.rows[i])...)
+	}
+	value, err := d.ahead.Earlier(k, d.stages)
+	d.fail(err)
+	return value
 }

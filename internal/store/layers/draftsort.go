@@ -35,26 +35,31 @@ func (d *Draft) sort(rows, spare []draftRow) {
 			}
 			rows[at] = r
 		}
-	} else if !split(rows, spare, func(part []draftRow) { d.sort(part, spare) }) {
+	} else if !ascending(rows) && !split(rows, spare, func(part []draftRow) { d.sort(part, spare) }) {
 		slices.SortFunc(rows, func(a, b draftRow) int { return d.compare(&a, &b) })
 	}
 }
 
+// ascending reports whether the leads alone show that rows are in order. Those of one prefix often are, since records come by date.
+func ascending(rows []draftRow) bool {
+	for i := 1; i < len(rows); i++ {
+		if a, b := &rows[i-1].lead, &rows[i].lead; a[0] > b[0] || a[0] == b[0] && a[1] >= b[1] {
+			return false
+		}
+	}
+	return true
+}
+
 // split orders rows by the first eight bits in which their leads differ, and passes on each part. It reports false if all are alike.
 func split(rows, spare []draftRow, fn func([]draftRow)) bool {
-	var differ [2]uint64
-	for i := range rows {
-		differ[0] |= rows[i].lead[0] ^ rows[0].lead[0]
-		differ[1] |= rows[i].lead[1] ^ rows[0].lead[1]
+	word, differ := 0, differences(rows, 0)
+	if differ == 0 {
+		word, differ = 1, differences(rows, 1)
 	}
-	word := 0
-	if differ[0] == 0 {
-		word = 1
-	}
-	if differ[word] == 0 {
+	if differ == 0 {
 		return false
 	}
-	shift := max(bits.Len64(differ[word])-8, 0)
+	shift := max(bits.Len64(differ)-8, 0) & 63
 	var ends [256]uint32
 	for i := range rows {
 		ends[byte(rows[i].lead[word]>>shift)]++
@@ -77,6 +82,15 @@ func split(rows, spare []draftRow, fn func([]draftRow)) bool {
 		start = end
 	}
 	return true
+}
+
+// differences has the bits in which one word of the rows' leads varies.
+func differences(rows []draftRow, word int) (differ uint64) {
+	first := rows[0].lead[word]
+	for i := range rows {
+		differ |= rows[i].lead[word] ^ first
+	}
+	return differ
 }
 
 func (d *Draft) compare(a, b *draftRow) int {

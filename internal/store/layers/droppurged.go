@@ -51,7 +51,7 @@ func (r *AppRows) layersWithDropped(apps []store.App) map[layerID]bool {
 	var rows layerCursor
 	for _, l := range r.list.closed {
 		rows.reset(l)
-		for from := (kv.Key{1}); l.inBlocks() && rows.start(r, kv.Span{Lo: from}, leastAhead); {
+		for from := (kv.Key{1}); l.inBlocks() && rows.start(r, kv.Span{Lo: from}); {
 			id := appOf(rows.rows[rows.at].Key)
 			if !slices.ContainsFunc(apps, func(a store.App) bool { return a.ID == id }) {
 				found[l.layerID] = true

@@ -51,7 +51,7 @@ func eachAppRow(v store.View, app uint32, s kv.Span, fn func(*kv.Row) bool) erro
 	if err != nil {
 		return err
 	}
-	for found := rows.merged(rows.layersOf(app), s, leastAhead); found.next() && fn(found.Row); {
+	for found := rows.merged(rows.layersOf(app), s, leastAhead); found.next() && fn(&found.Row); {
 	}
 	return rows.Close()
 }

@@ -36,7 +36,7 @@ func Fingerprints(v store.View, from, to []byte, date time.Time) (run []Fingerpr
 		}
 		return is, err
 	}
-	err = eachLasting(v, kv.Span{Lo: from, Hi: to}, leastAhead, date, isServed, func(row *kv.Row, value []byte, lasts bool) bool {
+	err = eachLasting(v, kv.Span{Lo: from, Hi: to}, (*layerList).all, leastAhead, date, isServed, func(row *kv.Row, value []byte, lasts bool) bool {
 		if read.fills(1) {
 			next = bytes.Clone(row.Key)
 		} else if read.add(row); lasts {
@@ -63,10 +63,15 @@ type Digest struct {
 
 // Digests describes the next runs at far less cost for a row than Fingerprints: it opens the layers once, reads
 // all the shard's owners at once, and keeps no row. So there should be hundreds of them.
-func Digests(v store.View, from []byte, runs int, date time.Time) (all []Digest, err error) {
+// They are of the layers published so far, whose number it returns, so later commits do not show in a comparison.
+func Digests(v store.View, from []byte, runs int, date time.Time) (all []Digest, published uint64, err error) {
+	closed := func(list *layerList) []Layer {
+		published = list.published
+		return list.closed
+	}
 	var sum uint64
 	var read extent
-	err = eachDigested(v, kv.Span{Lo: from}, date, func(row *kv.Row, hash uint64) bool {
+	err = eachDigested(v, kv.Span{Lo: from}, closed, date, func(row *kv.Row, hash uint64) bool {
 		if read.fills(1) {
 			all, sum, read = append(all, Digest{To: bytes.Clone(row.Key), Sum: sum}), 0, extent{}
 		}
@@ -77,18 +82,25 @@ func Digests(v store.View, from []byte, runs int, date time.Time) (all []Digest,
 	if len(all) < runs {
 		all = append(all, Digest{Sum: sum})
 	}
-	return all, err
+	return all, published, err
 }
 
 // Differing returns the places of another replica's digests that do not fit this one's rows.
 // If it has far more rows there, it gives up on the rest, and counts those in.
-func Differing(v store.View, from []byte, theirs []Digest, date time.Time) (places []int, err error) {
+// Runs may also differ because it has merged a later layer with those that were published.
+func Differing(v store.View, from []byte, theirs []Digest, published uint64, date time.Time) (places []int, err error) {
 	if len(theirs) == 0 {
 		return nil, nil
 	}
+	earlier := func(list *layerList) []Layer {
+		if i := slices.IndexFunc(list.closed, func(l Layer) bool { return l.last == published }); i >= 0 && published > 0 {
+			return list.closed[:i+1]
+		}
+		return list.closed
+	}
 	sums, at := make([]uint64, len(theirs)), 0
 	var read extent
-	err = eachDigested(v, kv.Span{Lo: from, Hi: theirs[len(theirs)-1].To}, date, func(row *kv.Row, hash uint64) bool {
+	err = eachDigested(v, kv.Span{Lo: from, Hi: theirs[len(theirs)-1].To}, earlier, date, func(row *kv.Row, hash uint64) bool {
 		for at < len(theirs)-1 && bytes.Compare(row.Key, theirs[at].To) >= 0 {
 			at++
 		}
@@ -105,7 +117,7 @@ func Differing(v store.View, from []byte, theirs []Digest, date time.Time) (plac
 }
 
 // eachDigested gives each row's hash, or 0 if it has no fingerprint.
-func eachDigested(v store.View, span kv.Span, date time.Time, fn func(row *kv.Row, hash uint64) bool) error {
+func eachDigested(v store.View, span kv.Span, in func(*layerList) []Layer, date time.Time, fn func(row *kv.Row, hash uint64) bool) error {
 	var served *roaring.Bitmap // A stretch of counters needs none.
 	isServed := func(repo uint32) (_ bool, err error) {
 		if served == nil {
@@ -114,7 +126,7 @@ func eachDigested(v store.View, span kv.Span, date time.Time, fn func(row *kv.Ro
 		}
 		return served.Contains(repo), err
 	}
-	return eachLasting(v, span, mostAhead/16, date, isServed, func(row *kv.Row, value []byte, lasts bool) bool {
+	return eachLasting(v, span, in, mostAhead/16, date, isServed, func(row *kv.Row, value []byte, lasts bool) bool {
 		var hash uint64
 		if lasts {
 			hash = xxhash.Sum64(row.Key) * (xxhash.Sum64(value) | 1)
@@ -123,8 +135,10 @@ func eachDigested(v store.View, span kv.Span, date time.Time, fn func(row *kv.Ro
 	})
 }
 
-// eachLasting visits the rows of all apps, and says of each whether it outlasts every merge up to a date, and with what value.
-func eachLasting(v store.View, span kv.Span, ahead int, date time.Time, isServed func(repo uint32) (bool, error), fn func(row *kv.Row, value []byte, lasts bool) bool) error {
+func (list *layerList) all() []Layer { return append(slices.Clip(list.closed), list.openLayer()) }
+
+// eachLasting visits the rows of all apps in some layers, and says of each whether it outlasts every merge up to a date, and with what value.
+func eachLasting(v store.View, span kv.Span, in func(*layerList) []Layer, ahead int, date time.Time, isServed func(repo uint32) (bool, error), fn func(row *kv.Row, value []byte, lasts bool) bool) error {
 	apps, err := v.Apps()
 	if err != nil {
 		return err
@@ -133,6 +147,10 @@ func eachLasting(v store.View, span kv.Span, ahead int, date time.Time, isServed
 	if err != nil {
 		return err
 	}
+	layers := in(&r.list)
+	if len(layers) == 0 {
+		return r.Close()
+	}
 	var kept []uint32
 	for _, a := range apps {
 		if !a.Lapsed {
@@ -140,7 +158,7 @@ func eachLasting(v store.View, span kv.Span, ahead int, date time.Time, isServed
 		}
 	}
 	minute, number := minuteOf(date), make([]byte, 0, binary.MaxVarintLen64)
-	for row := r.merged(append(slices.Clip(r.list.closed), r.list.openLayer()), span, ahead); row.next(); {
+	for row := r.merged(layers, span, ahead); row.next(); {
 		value, lasts := row.Value, !row.Deleted && slices.Contains(kept, appOf(row.Key))
 		if lasts && appKind(row.Key) == kindCounter {
 			sum := codec.Varint(value)
@@ -150,7 +168,7 @@ func eachLasting(v store.View, span kv.Span, ahead int, date time.Time, isServed
 				r.fail(err)
 			}
 		}
-		if !fn(row.Row, value, lasts) {
+		if !fn(&row.Row, value, lasts) {
 			break
 		}
 	}

@@ -28,11 +28,11 @@ func TestMergesChangeNoFingerprint(t *testing.T) {
 	m.Lead()
 	before := all()
 	require.NotEmpty(t, before)
-	digests, err := Digests(m.View, nil, 1000, time.Now())
+	digests, published, err := Digests(m.View, nil, 1000, time.Now())
 	require.NoError(t, err)
 	require.Greater(t, len(digests), 1)
 	differing := func() []int {
-		places, err := Differing(m.View, nil, digests, time.Now())
+		places, err := Differing(m.View, nil, digests, published, time.Now())
 		require.NoError(t, err)
 		return places
 	}
@@ -43,12 +43,18 @@ func TestMergesChangeNoFingerprint(t *testing.T) {
 	require.Equal(t, before, all())
 	require.Empty(t, differing())
 
-	first, err := Digests(m.View, nil, 1, time.Now())
+	first, _, err := Digests(m.View, nil, 1, time.Now())
 	require.NoError(t, err)
 	require.Len(t, first, 1)
 	require.NotNil(t, first[0].To, "more rows follow")
 	digests[1].Sum++
 	require.Equal(t, []int{1}, differing())
 	m.Draft(1, 10, 1).Publish()
+	require.NotEqual(t, before, all())
+	require.Equal(t, []int{1}, differing(), "the open layer does not count")
+	m.Lead()
+	m.Draft(2, 4000, 1).Publish()
+	require.Equal(t, []int{1}, differing(), "nor do later layers")
+	m.MergeAll()
 	require.Greater(t, len(differing()), 1)
 }

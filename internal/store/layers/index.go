@@ -36,7 +36,7 @@ var ErrIndexDropped = errors.New("the node's index was damaged, and is being mad
 var manifestKey = []byte{0xff, 0xfe, 'i'}
 
 // indexFormat numbers the layout of the index's files. An index of any other is made again.
-const indexFormat = 1
+const indexFormat = 3
 
 // Index has the counters and index entries of the first layers of each of a node's shards, in a few sorted runs.
 // It is derived from those layers, so it can be dropped at any time. See journal/node-index.md.
@@ -56,10 +56,11 @@ type Index struct {
 	pressed atomic.Int32 // how many wait in Cleanse
 	settled atomic.Int32 // and in Settle
 	failed  atomic.Int64 // merges, so far
+	asked   atomic.Bool  // by a reader, since the last tick
 
 	mu               sync.Mutex
 	current, pending *edition // pending is being committed
-	retired          []*file  // until the next flush
+	retired          []*file  // until the next flush, and their last reader's end
 	onDisk           map[uint64]bool
 }
 
@@ -271,14 +272,16 @@ func (x *Index) drop(damaged *file, why error) {
 	}
 }
 
-// retiredBytes is the size of the files that wait for a flush.
-func (x *Index) retiredBytes() (size int64) {
+// retiredBytes is the size of the files that have been replaced, and of those among them that wait for a flush.
+func (x *Index) retiredBytes() (all, unflushed int64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, f := range x.retired {
-		size += f.bytes
+		if all += f.bytes; f.needed.Load() {
+			unflushed += f.bytes
+		}
 	}
-	return size
+	return all, unflushed
 }
 
 // reap flushes the store, and then has the files deleted that no manifest there names.
@@ -308,13 +311,20 @@ func (x *Index) reapFlushed() {
 	}
 }
 
+// reapUpTo leaves a file that is still read to a later call. Deleting it can take tenths of a second, which must not fall to a reader.
 func (x *Index) reapUpTo(edits uint64) {
 	var due []*file
 	x.mu.Lock()
-	for len(x.retired) > 0 && x.retired[0].retiredBy <= edits {
-		x.retired[0].needed.Store(false)
-		due, x.retired = append(due, x.retired[0]), x.retired[1:]
-	}
+	x.retired = slices.DeleteFunc(x.retired, func(f *file) bool {
+		if f.retiredBy <= edits {
+			f.needed.Store(false)
+		}
+		if f.needed.Load() || f.users.Load() > 1 {
+			return false
+		}
+		due = append(due, f)
+		return true
+	})
 	x.mu.Unlock()
 	releaseAll(due)
 }

@@ -524,6 +524,12 @@ func TestADamagedIndexIsDroppedAndMadeAgain(t *testing.T) {
 			require.ErrorIs(n.T, x.Close(), ErrIndexDropped)
 		},
 		"by a merge": func(n *testNode) { require.ErrorIs(n.T, n.runMergeOf(0, 1).run(n.T.Context()), ErrIndexDropped) },
+		"by the scrub": func(n *testNode) {
+			time.Sleep(time.Hour)
+			found, err := n.Index.Check(time.Hour, func() error { return nil })
+			require.NoError(n.T, err)
+			require.True(n.T, found)
+		},
 		"at a start": nil,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -555,6 +561,118 @@ func TestADamagedIndexIsDroppedAndMadeAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheScrubReadsEachFileOnceInAPeriodThoughTheNodeRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t, 1).fill()
+		n.takeAll()
+		check := func(most int) (files int) {
+			for found := true; found && files < most; {
+				var err error
+				found, err = n.Index.Check(time.Hour, func() error { return nil })
+				if require.NoError(t, err); found {
+					files++
+				}
+			}
+			return files
+		}
+		all := len(n.files())
+		require.Greater(t, all, 1)
+		require.Zero(t, check(all), "they are new")
+		time.Sleep(time.Hour)
+		_, err := n.Index.Check(time.Hour, func() error { return context.Canceled })
+		require.ErrorIs(t, err, context.Canceled)
+		require.Equal(t, 1, check(1))
+		require.NoError(t, n.Disk.DB.Flush())
+		n = openNode(t, n.Rand, n.Disk.FS.CrashClone(vfs.CrashCloneCfg{}))
+		require.Equal(t, all-1, check(2*all))
+		require.Zero(t, n.damaged.Load())
+		n.compareNow()
+	})
+}
+
+// Shard 1 has another app under the ID that the others have given to theirs.
+func TestAppsThatShareAnIDDoNotMeetInTheIndex(t *testing.T) {
+	n := newNode(t, 1)
+	for i, m := range n.shards {
+		m.Write(func(w *store.Writes) { w.PutApp(store.App{ID: testApps[0], Name: []string{"small", "large"}[i%2]}) })
+	}
+	n.change(n.shards[1], 1, 1500, 1)
+	for _, m := range []*AppModel{n.shards[0], n.shards[2]} {
+		c := m.Begin(1)
+		c.Add(Space{App: testApps[0]}, []byte("a"), 1)
+		c.Index(Space{testApps[0], 1}, []byte("a"), []byte{})
+		c.Publish()
+		m.Lead()
+	}
+	n.takeAll()
+	m := n.moments.Take()
+	x := Read([]store.View{{Shard: testShards[0], Reader: m}, {Shard: testShards[2], Reader: m}}, testApps[0])
+	require.Len(t, x.runs, 1)
+	for _, reverse := range []bool{false, true} {
+		var counters []Counter
+		x.Counters(Range{Reverse: reverse}, func(c Counter) bool { counters = append(counters, c); return true })
+		require.Equal(t, []Counter{{[]byte("a"), 2}}, counters)
+		visited := 0
+		x.Scanner().Scan(Range{Reverse: reverse}, func(IndexEntry, store.Shard) bool { visited++; return true })
+		require.Equal(t, 2, visited)
+	}
+	require.NoError(t, x.Close())
+	m.Release()
+	for range 4 {
+		n.fill().compareNow()
+		n.takeAll()
+		require.NoError(t, n.runMergeOf(0, n.runs()).run(t.Context()))
+		n.compareNow()
+	}
+}
+
+func TestNoReaderDeletesAReplacedFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t, 1)
+		n.fill().takeAll()
+		n.fill().takeAll()
+		m := n.moments.Take()
+		require.NoError(t, n.runMergeOf(0, 2).run(t.Context()))
+		require.NoError(t, n.Index.reap(t.Context()))
+		time.Sleep(2 * momentLasts)
+		files := len(n.files())
+		m.Release()
+		require.Len(t, n.files(), files)
+		n.running()
+		time.Sleep(2 * planEvery)
+		require.Len(t, n.files(), len(n.Index.look().Runs[0].Parts))
+	})
+}
+
+func TestTakingsWaitOnlyDuringALoadThatNobodyReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var x Index
+		var pace takingPace
+		shards := []*candidate{{}}
+		due := func(layers int, bytes int64) bool {
+			shards[0].layers = append(shards[0].layers, slices.Repeat([]Layer{{bytes: bytes}}, layers)...)
+			time.Sleep(planEvery)
+			pace.tick(&x, shards)
+			return pace.due(shards)
+		}
+		require.True(t, due(1, loadingBytes/2), "commits alone")
+		require.False(t, due(4, loadingBytes))
+		require.False(t, due(4, loadingBytes))
+		require.False(t, due(0, 0), "the load has paused")
+		time.Sleep(loadingFor)
+		require.True(t, due(0, 0), "the load has ended")
+		shards[0].pressed = true
+		require.True(t, due(4, loadingBytes), "an erasure waits")
+		shards[0].pressed = false
+		x.asked.Store(true)
+		require.True(t, due(4, loadingBytes))
+		require.True(t, due(4, loadingBytes), "a reader has just been there")
+		time.Sleep(unreadAfter)
+		require.False(t, due(4, loadingBytes))
+		require.True(t, due(mostTaken, loadingBytes/8), "it is full")
+	})
 }
 
 func TestDeletedRowsLeaveTheIndexsFiles(t *testing.T) {

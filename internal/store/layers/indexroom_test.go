@@ -49,9 +49,12 @@ func TestTheIndexLeavesTheDisksReserveAlone(t *testing.T) {
 		require.GreaterOrEqual(t, usage.AvailBytes, uint64(reserve))
 		require.NotZero(t, warned.Load())
 		n.compareNow()
+		time.Sleep(stuckAfter)
+		require.Equal(t, errNoRoom.Error(), n.Status().IndexStuck)
 
 		disk.free.Store(1 << 30)
 		time.Sleep(time.Minute)
+		require.Empty(t, n.Status().IndexStuck)
 		require.Zero(t, n.Status().Unindexed)
 		n.compareNow()
 	})

@@ -98,7 +98,9 @@ func (m *merge) write(ctx context.Context, put func(k, value []byte) error) erro
 	r := &AppRows{view: view}
 	defer r.Close() // Its errors are in r.err, and are returned below.
 	w := newLayerWriter(m.shard, m.output, put)
-	m.writer = w
+	if m.writer = w; m.Indexing != nil && m.Indexing() {
+		w.page.mark = packedMark
+	}
 	for _, l := range m.inputs {
 		if l.repo != 0 {
 			w.repos.Add(l.repo)

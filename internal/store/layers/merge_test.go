@@ -271,7 +271,7 @@ func TestDueMergesBoundLayersAndWrites(t *testing.T) {
 		most = max(most, len(p.layers))
 		require.False(t, p.strained(), "backfill would wait for a merge that is not due")
 	}
-	require.LessOrEqual(t, most, crowdedLayers)
+	require.LessOrEqual(t, most, whileRead.crowded)
 	require.Less(t, float64(written)/float64(stored), 5.5)
 }
 

@@ -16,10 +16,10 @@ import (
 )
 
 // While the store ingests a table, no write of any shard becomes visible, and that lasts two syncs or more. So
-// a merge goes through the memtable, as other writes do. Only the few above ingestedBytes make tables of their own:
-// flushes would cut those into many small files, for the rest of their long lives.
+// the many small merges go through the memtable, as other writes do. Those above ingestedBytes make tables
+// of their own: compactions would write them a second time, and leave them in many small files.
 const (
-	ingestedBytes    = 256 << 20
+	ingestedBytes    = 16 << 20
 	mergedTableBytes = 64 << 20
 	// mergeBatchBytes are committed at once. Pebble publishes batches in order, so a large one holds up every shard's.
 	mergeBatchBytes = 128 << 10
@@ -37,7 +37,7 @@ func (m *merge) putInBatch(ctx context.Context, guard Guard, k, value []byte) er
 	if m.batch.Set(k, value); m.batch.Len() < mergeBatchBytes {
 		return nil
 	}
-	for m.batches%batchesPerLook == 0 && flushesLag(m.DB.Metrics()) {
+	for m.batches%batchesPerLook == 0 && flushesLag(pebbledb.Metrics(m.DB)) {
 		if !syncx.Sleep(ctx, planEvery/10) {
 			return ctx.Err()
 		}

@@ -8,18 +8,16 @@ import (
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
-// A merge is due when it makes a layer mergeGrowth times as large as its largest input, so each row is written
-// again once for each such factor of growth, and a shard has about two layers of each such size. Layers that
-// have filters cost reads little, so they wait for a wider merge:
+// A merge is due when it makes a layer several times as large as its largest input, so each row is written
+// again once for each such factor of growth. Layers that have filters cost reads little, so they wait for a wider merge:
 //
-//   - Those under smallBytes are gathered once they are gatherLayers, or come to gatherBytes.
+//   - Those under smallBytes are gathered once they are many, or come to gatherBytes.
 //   - The others wait until they are mergeLayers, or come to mergeBytes.
 //
 // Most stages are small, but most rows come in large ones. A gathering passes over those, and so spares them a merge.
 const (
-	mergeGrowth  = 4.5
+	gatherGrowth = 4.5
 	smallBytes   = 512 << 10
-	gatherLayers = 20
 	gatherBytes  = 8 << 20
 	mergeLayers  = 40
 	mergeBytes   = 60 << 20
@@ -27,11 +25,25 @@ const (
 	spareGrowth = 1.15
 	// mostInputs bounds the memory of one merge.
 	mostInputs = 96
-	// With crowdedLayers in a shard any merge is due, and with strainedLayers backfill must wait.
-	crowdedLayers  = 76
-	strainedLayers = 132
-	// It also waits at so many layers of over quickBytes, each of which every count must read.
+	// Backfill must wait while a shard has strainedLayers that the index lacks, or mostLayers in all.
+	// The latter leaves a crowded shard room for the layers that merges and takings have in hand.
+	strainedLayers, mostLayers = 132, 220
+	// It also waits at so many unindexed layers of over quickBytes, each of which every count must read.
 	strainedLargeLayers = 24
+)
+
+// patience is how long layers wait for a merge.
+type patience struct {
+	growth float64
+	// So many small layers are gathered. With crowded layers in a shard, any merge is due.
+	gathered, crowded int
+}
+
+var (
+	// Every count and scan reads each layer of a shard that the index lacks.
+	whileRead = patience{growth: 4.5, gathered: 20, crowded: 76}
+	// Otherwise only reads that name a repo do, and they go straight to its layers. So rows are merged half as often.
+	whileIndexed = patience{growth: 20, gathered: 40, crowded: 116}
 )
 
 // RewriteAfter is how long a deleted app row may stay in a layer before all the shard's layers are merged.
@@ -85,6 +97,15 @@ type planner struct {
 
 func (p *planner) unindexed() int { return len(p.layers) - p.covered }
 
+func (p *planner) indexed() bool { return p.covered > 0 && !p.stalled }
+
+func (p *planner) patience() patience {
+	if p.indexed() {
+		return whileIndexed
+	}
+	return whileRead
+}
+
 // choose returns a plan of at most room bytes, or one without inputs.
 func (p *planner) choose(u urgency, room int64) plan {
 	if u == rewrite {
@@ -100,7 +121,7 @@ func (p *planner) choose(u urgency, room int64) plan {
 	var widest, cheapest plan
 	idle := 0
 	rest := p.layers
-	if u == spare && p.covered > 0 && !p.stalled {
+	if u == spare && p.indexed() {
 		rest = rest[:p.covered] // The index is about to take the others.
 	}
 	for ; len(rest) > 0; rest = rest[1:] {
@@ -115,12 +136,14 @@ func (p *planner) choose(u urgency, room int64) plan {
 		for i, l := range rest[:min(idle, mostInputs)] {
 			if this = (plan{inputs: rest[:i+1], bytes: this.bytes + l.bytes}); this.bytes > room {
 				break
+			} else if u == spare && l.repo != 0 && p.indexed() {
+				break // One repo's stage costs no other repo a read, and is no larger than it would be in a merged layer.
 			}
 			if largest = max(largest, l.bytes); !l.small() {
 				large++
 			}
 			growth := float64(this.bytes) / float64(largest)
-			if growth >= mergeGrowth && (large >= mergeLayers || this.bytes >= mergeBytes) && i >= len(widest.inputs) {
+			if growth >= p.patience().growth && (large >= mergeLayers || this.bytes >= mergeBytes) && i >= len(widest.inputs) {
 				widest = this
 			}
 			if i > 0 && (growth >= spareGrowth || this.bytes <= leastMergeBytes) && this.worth() > cheapest.worth() {
@@ -129,7 +152,7 @@ func (p *planner) choose(u urgency, room int64) plan {
 		}
 		idle = max(idle-1, 0)
 	}
-	if u == spare || widest.inputs == nil && len(p.layers)-len(p.busy) >= crowdedLayers {
+	if u == spare || widest.inputs == nil && len(p.layers)-len(p.busy) >= p.patience().crowded {
 		return cheapest
 	}
 	return widest
@@ -146,7 +169,7 @@ func (p *planner) gathering(layers []Layer, room int64) (widest plan) {
 		} else if count, bytes, largest = count+1, bytes+l.bytes, max(largest, l.bytes); !l.small() || bytes > room {
 			break
 		}
-		if float64(bytes) >= mergeGrowth*float64(largest) && (count >= gatherLayers || bytes >= gatherBytes) {
+		if float64(bytes) >= gatherGrowth*float64(largest) && (count >= int64(p.patience().gathered) || bytes >= gatherBytes) {
 			widest = plan{layers[:i+1], bytes, p.passable}
 		}
 	}
@@ -172,12 +195,12 @@ func (r *AppRows) passableStages() map[layerID]bool {
 
 func (p *planner) strained() bool {
 	large := 0
-	for _, l := range p.layers {
+	for _, l := range p.layers[p.covered:] {
 		if l.bytes > quickBytes {
 			large++
 		}
 	}
-	return len(p.layers) >= strainedLayers || large >= strainedLargeLayers
+	return p.unindexed() >= strainedLayers || len(p.layers) >= mostLayers || large >= strainedLargeLayers
 }
 
 // idle counts the first layers that may be merged. Format 1's are rewritten by themselves.

@@ -14,16 +14,19 @@ import (
 	"github.com/larkfeed/atmirror/internal/store/storetest"
 )
 
-// modelLoad gives a shard stages of real sizes. It returns how often a row is merged, and the mean and the most of its layers.
-func modelLoad(t *testing.T, bytes int64, passing bool) (merges, mean float64, most int) {
+// modelLoad gives a shard 300 MB of stages of real sizes. It returns how often a row is merged, and the mean and the most of its layers.
+func modelLoad(t *testing.T, passing, indexed bool) (merges, mean float64, most int) {
 	rng := rand.New(rand.NewPCG(1, 0))
 	m, c := new(Merger), &candidate{planner: planner{busy: map[layerID]bool{}, passable: map[layerID]bool{}}}
 	var stored, written int64
 	var id, sum uint64
-	for stored < bytes {
+	for stored < 300<<20 {
 		id++
 		l := Layer{layerID: layerID{kv.TagStage, id}, bytes: int64(50 * min(45*math.Exp(2.9*math.Abs(rng.NormFloat64())), 60_000))}
 		c.layers, stored, c.passable[l.layerID] = append(c.layers, l), stored+l.bytes, passing && !l.small()
+		if indexed {
+			c.covered = len(c.layers)
+		}
 		if next := c.choose(due, math.MaxInt64); next.inputs != nil {
 			job, at := m.newMerge(c, next), slices.IndexFunc(c.layers, next.inputs[0].is)
 			job.output.bytes, written = next.bytes, written+next.bytes
@@ -38,12 +41,28 @@ func modelLoad(t *testing.T, bytes int64, passing bool) (merges, mean float64, m
 
 func TestPassingOverLargeStagesLeavesFewLayersForFewMerges(t *testing.T) {
 	t.Parallel()
-	_, without, _ := modelLoad(t, 300<<20, false)
-	merges, mean, most := modelLoad(t, 300<<20, true)
+	_, without, _ := modelLoad(t, false, false)
+	merges, mean, most := modelLoad(t, true, false)
 	t.Logf("%.2f merges of a row, and %.0f layers against %.0f", merges, mean, without)
 	require.Less(t, mean, 0.75*without)
 	require.Less(t, merges, 2.2)
-	require.LessOrEqual(t, most, crowdedLayers)
+	require.LessOrEqual(t, most, whileRead.crowded)
+}
+
+func TestLayersThatTheIndexHasAreMergedLess(t *testing.T) {
+	t.Parallel()
+	read, _, _ := modelLoad(t, true, false)
+	merges, _, most := modelLoad(t, true, true)
+	require.Less(t, merges, 0.6*read)
+	require.LessOrEqual(t, most, whileIndexed.crowded)
+}
+
+func TestLayersThatTheIndexHasHoldUpNoLoadBeforeTheyAreCrowded(t *testing.T) {
+	p := planner{layers: make([]Layer, whileIndexed.crowded+mostInputs), covered: whileIndexed.crowded}
+	require.False(t, p.strained())
+	p.covered = len(p.layers) - strainedLayers
+	require.True(t, p.strained())
+	require.True(t, (&planner{layers: make([]Layer, mostLayers), covered: mostLayers}).strained())
 }
 
 func TestAGatheringPassesOnlyStagesWhoseReposItHasNotMet(t *testing.T) {
@@ -57,7 +76,7 @@ func TestAGatheringPassesOnlyStagesWhoseReposItHasNotMet(t *testing.T) {
 		}
 		m.Draft(1, 50, 1).Publish()
 		large(2)
-		for range gatherLayers / 2 {
+		for range whileRead.gathered / 2 {
 			m.Draft(2, 50, 1).Publish() // These also delete rows of the large stage.
 		}
 		large(1)

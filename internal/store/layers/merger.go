@@ -26,6 +26,8 @@ const (
 	reclaimEvery = 20 * time.Second
 	// retryMergeAfter spaces the attempts in a shard after a failure.
 	retryMergeAfter = 10 * time.Second
+	// stuckAfter is how long takings fail before the status says so.
+	stuckAfter = time.Minute
 	// Merges of up to quickBytes have workers of their own, so that they never wait behind those that take minutes.
 	quickBytes = 64 << 20
 	// Spare merges may write spareRate a second, and save up spareBytes.
@@ -74,8 +76,10 @@ type Merger struct {
 	lastID  uint64
 	running map[job]*workerPool
 	takeAt  time.Time // the index takes no layers before
+	stuck   error     // why, until a taking succeeds
+	stuckAt time.Time
 	retryAt map[store.Shard]time.Time
-	ticked  bool  // since the last plan
+	pace    takingPace
 	credit  int64 // for spare merges
 }
 
@@ -102,6 +106,8 @@ type Status struct {
 	Unindexed  int   `json:"unindexed,omitempty"`
 	Runs       int   `json:"index_runs,omitempty"`
 	IndexBytes int64 `json:"index_bytes,omitempty"`
+	// IndexStuck says why the index has taken no layers for a while, if it cannot.
+	IndexStuck string `json:"index_stuck,omitempty"`
 }
 
 // Status is as of a moment ago.
@@ -156,8 +162,8 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 			return
 		case <-tick.C:
 			m.credit = min(m.credit+cmp.Or(m.SpareRate.Load(), m.spareRate())/int64(time.Second/planEvery), spareBytes)
-			m.ticked = true
 			m.surveyAll()
+			m.pace.tick(m.Index, m.shards)
 		case r := <-results:
 			m.running[r.job].free++
 			if delete(m.running, r.job); ctx.Err() == nil {
@@ -172,7 +178,10 @@ func (m *Merger) indexing() bool { return m.Index != nil && m.Indexing() && !m.s
 func (m *Merger) stalled() bool { return time.Now().Before(m.takeAt) }
 
 func (m *Merger) stall(why error) {
-	m.takeAt = time.Now().Add(retryMergeAfter)
+	if m.stuck == nil {
+		m.stuckAt = time.Now()
+	}
+	m.stuck, m.takeAt = why, time.Now().Add(retryMergeAfter)
 	m.OnIndexFailure(why)
 }
 
@@ -202,6 +211,8 @@ func (m *Merger) ended(r mergeResult) {
 	if job, ok := r.job.(*merge); ok {
 		s, its = job.shard, true
 		m.merged.Store(true)
+	} else if r.err == nil {
+		m.stuck = nil
 	}
 	switch {
 	case r.err == nil || errors.Is(r.err, errUnchanged):
@@ -322,19 +333,19 @@ func (m *Merger) plan(workerPools []*workerPool, start func(job, func(context.Co
 	})
 	slices.SortStableFunc(candidates, func(a, b *candidate) int { return len(b.layers) - len(a.layers) })
 	room := m.roomLeft()
-	// Takings wait for the next tick, so that they are few and large, unless there is much to take.
-	taking := m.indexing() && (m.ticked || status.Unindexed >= mostTaken)
-	if m.ticked = false; taking && !m.indexFits() {
+	taking := m.indexing() && m.pace.due(candidates)
+	if taking && !m.indexFits() {
 		m.stall(errNoRoom)
 		taking = false
 	}
 	for _, workerPool := range workerPools {
-		for workerPool.free > 0 && workerPool.urgency == take && taking {
+		for workerPool.free > 0 && workerPool.urgency == take && taking && m.pace.due(candidates) {
 			t := m.newTaking(candidates, workerPool.largest, room)
 			if t == nil {
 				break
 			}
 			m.running[t], workerPool.free, room = workerPool, workerPool.free-1, room-t.bytes
+			m.pace.backlog -= t.bytes
 			start(t, t.run)
 		}
 		for workerPool.free > 0 && workerPool.urgency != take && (workerPool.urgency != spare || m.credit > 0 && m.SpareRate.Load() >= 0) {
@@ -350,6 +361,11 @@ func (m *Merger) plan(workerPools []*workerPool, start func(job, func(context.Co
 			room -= p.bytes
 			start(job, func(ctx context.Context) error { return job.run(ctx, c.guard) })
 		}
+	}
+	if m.pace.ticked = false; status.Unindexed == 0 {
+		m.stuck = nil
+	} else if m.stuck != nil && time.Since(m.stuckAt) >= stuckAfter {
+		status.IndexStuck = m.stuck.Error()
 	}
 	// The inputs stay until a flush and the next reclaiming.
 	m.loan.Note(uint64(m.runningBytes()), 2*reclaimEvery)
@@ -381,7 +397,8 @@ func (m *Merger) Borrowed() uint64 {
 	if m.Index == nil {
 		return m.loan.Bytes()
 	}
-	return m.loan.Bytes() + uint64(m.Index.retiredBytes())
+	retired, _ := m.Index.retiredBytes()
+	return m.loan.Bytes() + uint64(retired)
 }
 
 // choose returns the first candidate's plan, or for spare merges the best of all.

@@ -7,17 +7,15 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
-// mergeRows reads whole layers as one, for a merge: the newest row of each key, and the sum of each counter.
+// mergeRows reads layers as one: the newest row of each key, and the sum of each counter.
 //
-// The inputs meet in a tournament, as in mergedCursor. But sorted keys share long starts, so a match is decided by
-// offset-value codes, and seldom by the keys. A key is read as columns of six bytes, padded with zeros. Its code
+// The inputs meet in a tournament. Each place holds the loser of its match, so a step replays only the winner's way up.
+// Sorted keys share long starts, so a match is decided by offset-value codes, and seldom by the keys. A key is read as columns of six bytes, padded with zeros. Its code
 // has the first column in which it differs from the key that beat it, and its value there. All that a new row meets
 // on its way up were beaten by the row that it replaces. So the lower code wins, and the loser's stays true.
 type mergeRows struct {
@@ -25,6 +23,7 @@ type mergeRows struct {
 	kind   byte
 
 	inputs    []mergeInput
+	to        []byte // if set, the rows end before this key
 	err       error  // the first of any input
 	places    []code // the winner, then the loser of each match
 	sum, kept []byte
@@ -51,6 +50,8 @@ const (
 	// usualKeyBytes covers most keys, with the zeros after them.
 	usualKeyBytes  = 2 * shortBytes
 	cacheLineBytes = 64
+	// A block's rows lie all over its stage's tails. Fetching up to so many in a row is quicker than waiting for each.
+	warmedTailBytes = 48 << 10
 	// mergeAhead is how much of an input is fetched at once.
 	mergeAhead = 64 << 10
 )
@@ -61,12 +62,9 @@ type mergeInput struct {
 	source *layerCursor
 	rows   int64 // so far
 
-	// purged is set if a shard's layer is read for the index, and takes its marks. The blockReader then only shows narrow's rows.
-	purged *roaring64.Bitmap
-	narrow blockReader
-	// since is set for a run, as in census. So is from, until a row has reached the run's first key.
-	since []uint64
-	from  []byte
+	wide  *wideRows // if set, it takes the place of those, and the blockReader only shows its rows
+	since []uint64  // for a run, as in census
+	from  []byte    // the first key that is wanted, until a row has reached it
 }
 
 // mergeInputs returns one for each layer, which fetches so many bytes at once.
@@ -74,9 +72,21 @@ func (r *AppRows) mergeInputs(layers []Layer, ahead int) []mergeInput {
 	inputs, cursors := make([]mergeInput, len(layers)), r.newCursors(layers)
 	for i := range cursors {
 		cursors[i].ahead, cursors[i].merging = ahead, ahead
-		inputs[i].of, inputs[i].source, inputs[i].wide = r, &cursors[i], r.page.wide
+		inputs[i].of, inputs[i].source = r, &cursors[i]
 	}
 	return inputs
+}
+
+// merged reads a span of some layers, which come oldest first. At first it fetches so many bytes of each.
+func (r *AppRows) merged(layers []Layer, s kv.Span, ahead int) *mergeRows {
+	inputs := r.mergeInputs(layers, mostAhead)
+	for i := range inputs {
+		c := inputs[i].source
+		c.span, c.wanted, c.ahead, inputs[i].from = s, s, ahead, s.Lo
+	}
+	m := newMergeRows(inputs)
+	m.to = s.Hi
+	return m
 }
 
 // newMergeRows takes inputs oldest first. There must be one.
@@ -137,58 +147,69 @@ func (m *mergeRows) breakTie(a, b code) (winner, loser code) {
 // step moves an input on from m.key, and returns the code of its new row.
 func (m *mergeRows) step(input code) code {
 	in := &m.inputs[input]
-	from, shared := &in.blockReader, math.MaxInt
-	if in.purged != nil {
-		from = &in.narrow
+	if in.wide != nil {
+		return m.stepWide(in, input)
 	}
-	for wanted := false; !wanted; shared = min(shared, from.shared) {
-		for !from.next() {
-			if !m.refill(in, from) {
+	shared := math.MaxInt
+	for wanted := false; !wanted; shared = min(shared, in.shared) {
+		for !in.next() {
+			if !m.refill(in) {
 				return endedCode
 			}
 		}
 		switch in.rows++; {
-		case in.purged != nil:
-			wanted = in.widen()
 		case in.from != nil && bytes.Compare(in.Key, in.from) < 0:
 		case in.since != nil:
 			in.from, wanted = nil, in.source.layer.run.counts(in.since, store.Shard(in.owner))
 		default:
-			wanted = true
+			in.from, wanted = nil, true
 		}
 	}
 	_, c := differ(m.Key, in.Key, shared/columnBytes)
 	return c | input
 }
 
-func (m *mergeRows) refill(in *mergeInput, into *blockReader) bool {
-	in.of.fail(into.err())
-	m.kept = append(m.kept[:0], m.Value...) // Passing over rows may take many blocks.
+func (m *mergeRows) stepWide(in *mergeInput, input code) code {
+	if in.wide.spent() {
+		m.keepValue()
+	}
+	if !in.wide.next(&in.blockReader) {
+		m.err = cmp.Or(m.err, in.wide.narrow.checkCounts())
+		return endedCode
+	}
+	_, c := differ(m.Key, in.Key, 0)
+	return c | input
+}
+
+// keepValue precedes anything that may reuse an input's buffers.
+func (m *mergeRows) keepValue() {
+	m.kept = append(m.kept[:0], m.Value...)
 	m.Value = m.kept
+}
+
+func (m *mergeRows) refill(in *mergeInput) bool {
+	in.of.fail(in.err())
+	m.keepValue() // Passing over rows may take many blocks.
 	block := in.source.nextBlock(in.of)
 	if block == nil {
 		m.err = cmp.Or(m.err, in.of.err)
 		return false
 	}
-	into.reset(block)
-	for at := 0; at < len(block); at += cacheLineBytes { // The inputs are too many for the processor to foresee.
-		m.warmed += block[at]
+	in.source.open(in.of, &in.blockReader, block)
+	m.warm(block)
+	if len(block) > 0 && block[0] == numberedMark {
+		m.warm(in.tails[:min(len(in.tails), warmedTailBytes)])
 	}
 	return true
 }
 
-// widen shows narrow's row as the index has it, and reports false if that has no such rows.
-func (in *mergeInput) widen() bool {
-	row, s := &in.narrow, in.of.view.Shard
-	switch row.kind {
-	case kindPurged:
-		in.purged.Add(uint64(repoOf(row.Key))<<16 | uint64(s))
-	case kindCounter, kindIndex:
-		k := widen(in.Key[:0], row.Key, s).U64(0)
-		in.Key, in.Value, in.Deleted, in.kind = k[:len(k)-8], row.Value, row.Deleted, row.kind
-		return true
+// warm waits for all of b at once. The inputs are too many for the processor to foresee.
+func (m *mergeRows) warm(b []byte) {
+	var sum byte
+	for at := 0; at < len(b); at += cacheLineBytes {
+		sum += b[at]
 	}
-	return false
+	m.warmed += sum
 }
 
 // replay replaces the winner with its input's next row.
@@ -211,6 +232,9 @@ func (m *mergeRows) next() bool {
 		return false
 	}
 	first := &m.inputs[m.places[0]&inputMask]
+	if m.to != nil && bytes.Compare(first.Key, m.to) >= 0 {
+		return false
+	}
 	if size := len(first.Key); size+8 <= usualKeyBytes && cap(first.Key) >= usualKeyBytes {
 		to, from := m.Key[:usualKeyBytes], first.Key[:usualKeyBytes]
 		copyShort((*short)(to), (*short)(from))
@@ -235,7 +259,7 @@ func (m *mergeRows) checkCounts() error {
 		return m.err
 	}
 	for i := range m.inputs {
-		if in := &m.inputs[i]; in.source.layer.rows != 0 && in.rows != in.source.layer.rows {
+		if in := &m.inputs[i]; in.wide == nil && in.source.layer.rows != 0 && in.rows != in.source.layer.rows {
 			in.of.fail(fmt.Errorf("%w: a layer has %d of its %d rows", store.ErrCorrupt, in.rows, in.source.layer.rows))
 			return in.of.err
 		}
@@ -243,7 +267,7 @@ func (m *mergeRows) checkCounts() error {
 	return nil
 }
 
-// nextBlock reads a whole layer as blocks, each of which outlasts the next call. It returns nil at the end, and after a failure.
+// nextBlock reads a layer as blocks, each of which outlasts the next call. It returns nil at the end, and after a failure.
 func (c *layerCursor) nextBlock(r *AppRows) (block []byte) {
 	if !c.layer.inBlocks() {
 		w := blockWriter{out: *turn(&c.encoded)}
@@ -256,7 +280,7 @@ func (c *layerCursor) nextBlock(r *AppRows) (block []byte) {
 		return w.out
 	}
 	if len(c.blocks) == 0 && !c.ended {
-		c.ahead = c.merging
+		c.ahead = min(c.ahead, c.merging)
 		c.fetchBlocks(r)
 	}
 	if len(c.blocks) > 0 && r.err == nil {

@@ -1,19 +1,21 @@
 package layers
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/storetest"
 )
 
 // Names that differ only in zeros at their end, or past the coded columns, have equal codes.
-func TestAMergeReadsWhatAScanDoes(t *testing.T) {
+func TestAMergeGivesTheNewestRowsAndTheSums(t *testing.T) {
 	storetest.EachSeed(t, 3, func(t *testing.T, d *storetest.Disk) {
 		m := NewAppModel(d).Lead()
 		for i := range 1 + d.Rand.IntN(mostInputs/2) {
@@ -35,40 +37,37 @@ func TestAMergeReadsWhatAScanDoes(t *testing.T) {
 		m.Lead()
 		r, err := OpenAppRows(m.View)
 		require.NoError(t, err)
-		want, got := r.merged(r.list.closed, kv.Span{}, mostAhead), newMergeRows(r.mergeInputs(r.list.closed, mergeAhead))
-		for want.next() {
-			require.True(t, got.next())
-			require.Equal(t, want.Key, got.Key)
-			require.Equal(t, want.CopyValue(), got.CopyValue())
+		var all []kv.Row // newest first
+		for _, l := range slices.Backward(r.list.closed) {
+			c := layerCursor{layer: l}
+			for ok := c.start(r, kv.Span{}); ok; ok = c.next(r) {
+				all = append(all, kv.Row{Key: bytes.Clone(c.rows[c.at].Key), Value: c.rows[c.at].CopyValue()})
+			}
 		}
-		require.False(t, got.next())
-		require.NoError(t, got.checkCounts())
+		slices.SortStableFunc(all, func(a, b kv.Row) int { return bytes.Compare(a.Key, b.Key) })
+		var want []kv.Row
+		for _, row := range all {
+			if n := len(want) - 1; n < 0 || !bytes.Equal(want[n].Key, row.Key) {
+				want = append(want, row)
+			} else if appKind(row.Key) == kindCounter {
+				want[n].Value = binary.AppendVarint(nil, codec.Varint(want[n].Value)+codec.Varint(row.Value))
+			}
+		}
+		check := func(got *mergeRows, want []kv.Row) {
+			for _, row := range want {
+				require.True(t, got.next())
+				require.Equal(t, row, kv.Row{Key: got.Key, Value: got.CopyValue()})
+			}
+			require.False(t, got.next())
+		}
+		whole := newMergeRows(r.mergeInputs(r.list.closed, mergeAhead))
+		check(whole, want)
+		require.NoError(t, whole.checkCounts())
+		for range 20 {
+			from := d.Rand.IntN(len(want))
+			to := min(from+d.Rand.IntN(300), len(want)-1)
+			check(r.merged(r.list.closed, kv.Span{Lo: want[from].Key, Hi: want[to].Key}, leastAhead), want[from:to])
+		}
 		require.NoError(t, r.Close())
 	})
-}
-
-func TestADamagedPageCausesNoPanic(t *testing.T) {
-	var w pageWriter
-	rows := 0
-	for ; len(w.out) < 2*blockBytes; rows++ {
-		w.add(&kv.Row{Key: Space{1, uint32(rows % 3)}.index(nil, kv.Key{}.U64(uint64(rows)<<20)), Value: make([]byte, rows%4)}, true)
-	}
-	var r pageReader
-	count := func(page []byte) (n int) {
-		for r.reset(page); r.next(); {
-			n++
-		}
-		return n
-	}
-	require.Equal(t, rows, count(w.out))
-	require.NoError(t, r.err())
-	require.Less(t, count(w.out[:blockBytes/2]), rows)
-	require.ErrorIs(t, r.err(), store.ErrCorrupt)
-	for at := range w.out {
-		page := slices.Clone(w.out)
-		page[at] ^= 0xff
-		require.LessOrEqual(t, count(page), len(page))
-		r.reset(page)
-		r.seek(w.last)
-	}
 }

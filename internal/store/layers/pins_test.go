@@ -36,10 +36,10 @@ func TestPins(t *testing.T) {
 			}
 		})
 	}
-	for _, name := range []string{"bundle", "stage"} {
+	for _, name := range []string{"bundle", "stage", "numbered"} {
 		pinRows(name, func(w *store.Writes) {
 			change := w.Shard.NewWrites()
-			d, space := NewDraft(w.Shard, 3, pinnedAhead{change}), Space{App: 200, Repo: 3}
+			d, space := NewDraft(w.Shard, 3, pinnedAhead{change, name == "numbered"}), Space{App: 200, Repo: 3}
 			defer d.Close()
 			for _, k := range []string{"key\x00one", "key two"} {
 				d.Put(space, []byte(k), []byte("private"))
@@ -47,7 +47,10 @@ func TestPins(t *testing.T) {
 				d.Add(space, []byte(k), -300)
 			}
 			d.Put(space, []byte("deleted"), nil)
-			if name == "stage" {
+			for i := 0; name == "numbered" && i < 4; i++ {
+				d.Index(space, fmt.Appendf(nil, "a word %d, of the post %d", i%2, i/2), []byte{})
+			}
+			if name != "bundle" {
 				d.stage()
 			}
 			_, err := d.Finish(true)
@@ -57,6 +60,12 @@ func TestPins(t *testing.T) {
 			s.Add(w, change, 3, 1)
 		})
 	}
+	packed := pageWriter{mark: packedMark}
+	for i, k := range []string{"key\x00one", "key two", "key two, longer"} {
+		packed.add(&kv.Row{Key: Space{App: 200, Repo: uint32(300 * i)}.index(nil, []byte(k)), Value: []byte(k[:i]), Deleted: i == 0}, true)
+	}
+	packed.finish()
+	pins.Add("packed", fmt.Sprintf("%x.", packed.out))
 	pintest.Check(t, "store", pins)
 }
 
@@ -83,8 +92,12 @@ func pinnedRecords() []atp.Entry {
 	}
 }
 
-type pinnedAhead struct{ w *store.Writes }
+type pinnedAhead struct {
+	w     *store.Writes
+	packs bool
+}
 
+func (a pinnedAhead) Packs() bool                           { return a.packs }
 func (pinnedAhead) NewID() uint64                           { return 4 }
 func (a pinnedAhead) Writes() (*store.Writes, error)        { return a.w, nil }
 func (pinnedAhead) Earlier([]byte, []Layer) ([]byte, error) { return nil, nil }

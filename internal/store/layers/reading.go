@@ -18,6 +18,7 @@ import (
 // and each shard's layers after its cover. It is for one goroutine. Nothing read is of use unless Close returns nil.
 type Reading struct {
 	app    uint32
+	tag    appTag
 	shards []shardReading
 	places []uint16 // in shards, plus one, by shard
 	since  []uint64 // as for run.counts, and 0 for a shard that is not read through the index
@@ -31,7 +32,12 @@ type shardReading struct {
 }
 
 // Read begins one. The views must share one snapshot, and have the app under one ID. It uses the index if that is a [Moment].
-func Read(views []store.View, app uint32) *Reading { return read(views, app, editionOf(views[0]), 0) }
+func Read(views []store.View, app uint32) *Reading {
+	if m, _ := views[0].Reader.(*Moment); m != nil && m.of.index != nil && !m.of.index.asked.Load() {
+		m.of.index.asked.Store(true)
+	}
+	return read(views, app, editionOf(views[0]), 0)
+}
 
 // ReadRepo shows fn the layers of a shard that may have a repo's entries, unless it is not served. They find those sooner than the index.
 func ReadRepo(v store.View, app uint32, did string, fn func(rows *Scanner, repo uint32) error) error {
@@ -47,7 +53,7 @@ func ReadRepo(v store.View, app uint32, did string, fn func(rows *Scanner, repo 
 }
 
 func read(views []store.View, app uint32, e *edition, repo uint32) *Reading {
-	x := &Reading{app: app, shards: make([]shardReading, len(views)), index: newRunReader()}
+	x := &Reading{app: app, shards: make([]shardReading, len(views)), index: new(AppRows)}
 	var last store.Shard
 	for _, v := range views {
 		last = max(last, v.Shard)
@@ -61,6 +67,14 @@ func read(views []store.View, app uint32, e *edition, repo uint32) *Reading {
 			continue
 		}
 		covered := e.covered(v.Shard, r.list.cover)
+		if covered > 0 {
+			apps, err := SharedApps(v)
+			if r.fail(err); !indexed {
+				x.tag = tagOf(apps, app)
+			} else if tagOf(apps, app) != x.tag { // Callers give shards of one app and version.
+				covered = 0
+			}
+		}
 		if covered > 0 {
 			x.since[v.Shard], indexed = e.Shards[v.Shard].Since, true
 		}
@@ -78,6 +92,11 @@ func read(views []store.View, app uint32, e *edition, repo uint32) *Reading {
 		}
 	}
 	return x
+}
+
+// wideStart is that of all the app's wide keys of a kind.
+func (x *Reading) wideStart(kind byte) kv.Key {
+	return append(Space{App: x.app}.start(nil, kind), x.tag[:]...).Clip()
 }
 
 // Unindexed returns how many of a shard's layers a Reading must look in, beside the open one.
@@ -155,7 +174,7 @@ func (x *Reading) shares(names [][]byte, wanted func(store.Shard) []int32, fn fu
 	}
 	spans, sought := make([]kv.Span, len(names)), slices.DeleteFunc(inOrderOfNames(names), func(counter int32) bool { return !inRuns[counter] })
 	for _, counter := range sought {
-		lo := widen(make(kv.Key, 0, 2*len(all[counter])+2*wideSuffix), all[counter], 0)
+		lo := widen(make(kv.Key, 0, 2*(len(all[counter])+len(x.tag)+wideSuffix)), all[counter], x.tag, 0)
 		spans[counter] = kv.Span{Lo: lo, Hi: append(append(lo[len(lo):], nameOf(lo)...), 0, 2)}
 	}
 	pages := sparePages.Get().(*pagefile.Buffer)
@@ -177,7 +196,7 @@ var sparePages = sync.Pool{New: func() any { return new(pagefile.Buffer) }}
 func (x *Reading) ExpiringSums(names [][]byte, now time.Time) []int64 {
 	sums, rows := make([]int64, len(names)), x.newWalk()
 	for i, name := range names {
-		start := Space{App: x.app}.start(nil, kindExpiring).Escaped(name).Tag(0).Tag(1)
+		start := x.wideStart(kindExpiring).Escaped(name).Tag(0).Tag(1)
 		span := kv.Span{Lo: start, Hi: start.End()}
 		for rows.start(span, span); rows.valid(); rows.next() {
 			if !lapsed(nameOf(rows.key()), minuteOf(now)) {
@@ -199,7 +218,7 @@ func (c Counter) Cursor() []byte { return append(slices.Clip(c.Key), 0) }
 
 // Counters visits the shards' share of each counter in a range, whatever its Limit and With, until fn returns false. A share may be zero.
 func (x *Reading) Counters(r Range, fn func(Counter) bool) {
-	start := Space{App: x.app}.start(nil, kindCounter).Clip()
+	start := x.wideStart(kindCounter)
 	narrow := r.within(append(start, r.Prefix...), func(k kv.Key, b []byte) kv.Key { return append(k, b...) })
 	if len(r.After) > 0 {
 		narrow.StartAt(append(start, r.After[:len(r.After)-1]...))

@@ -40,6 +40,8 @@ type part struct {
 	ID    uint64
 	Bytes int64
 	From  []byte
+	// Checked is when it was written, or last read whole.
+	Checked actor.Time
 
 	file *file
 }

@@ -26,6 +26,8 @@ import (
 //   - Deleted rows must leave the disk.
 const (
 	runGrowth = 7
+	// Small runs have filters, so they wait until they are gatheredRuns, or come to gatheredRunBytes.
+	gatheredRuns, gatheredRunBytes = 16, 512 << 20
 	// readWorth is how many bytes can be merged for the cost of reading a page.
 	readWorth = 512
 	// With crowdedRuns any merge is due, and with strainedRuns backfill must wait.
@@ -35,6 +37,9 @@ const (
 	// The store is flushed for the sake of replaced files after reclaimEvery, or once they are this large.
 	reapBytes = 512 << 20
 )
+
+// runWorkers has the largest merge that each takes. So none waits for one that is very much larger.
+var runWorkers = [...]int64{quickBytes, 4 << 30, 32 << 30, 256 << 30, 2 << 40, math.MaxInt64}
 
 // census is an edition, and what still counts of its rows.
 type census struct {
@@ -126,10 +131,16 @@ func roomFor(runs []*run) int64 {
 	return min(all, parts+max(leastPartBytes, all/mostParts))
 }
 
+// readsToPay is how many pages must have been read in vain before a merge is made for readers' sake. One that adds
+// little to its largest input costs more, since new runs soon take the place of those that it saves.
+func readsToPay(size, largest int64) float64 {
+	return float64(size+leastMergeBytes) / readWorth * math.Sqrt(max(1, float64(largest)/float64(size-largest+leastMergeBytes)))
+}
+
 // chooseRuns returns the most adjacent runs that are due for a merge, of up to largest bytes in all.
 func chooseRuns(runs []*run, busy map[uint64]bool, largest, room int64) (widest []*run) {
 	var cheapest []*run
-	best := 0.0
+	best, crowded := 0.0, len(runs)-len(busy) >= crowdedRuns
 	for from := range runs {
 		var size, most, reads, mostReads int64
 		for to := from; to < len(runs) && to-from < mostInputs && !busy[runs[to].ID]; to++ {
@@ -137,8 +148,8 @@ func chooseRuns(runs []*run, busy map[uint64]bool, largest, room int64) (widest 
 			if size, most, reads, mostReads = size+its, max(most, its), reads+itsReads, max(mostReads, itsReads); size > largest || roomFor(these) > room {
 				break
 			}
-			grows := size >= runGrowth*most || len(these) >= runGrowth && size <= leastMergeBytes
-			if (grows || (reads-mostReads)*readWorth >= size+leastMergeBytes) && len(these) > len(widest) {
+			grows := size >= runGrowth*most && (size >= gatheredRunBytes || len(these) >= gatheredRuns || crowded) || len(these) >= runGrowth && size <= leastMergeBytes
+			if (grows || float64(reads-mostReads) >= readsToPay(size, most)) && len(these) > len(widest) {
 				widest = these
 			}
 			if worth := float64(len(these)-1) / float64(size+leastMergeBytes); worth > best {
@@ -146,7 +157,7 @@ func chooseRuns(runs []*run, busy map[uint64]bool, largest, room int64) (widest 
 			}
 		}
 	}
-	if widest == nil && len(runs)-len(busy) >= crowdedRuns {
+	if widest == nil && crowded {
 		return cheapest
 	}
 	return widest
@@ -186,7 +197,7 @@ func (job *runMerge) run(ctx context.Context) error {
 		job.close()
 		releaseAll(job.held)
 	}()
-	r := newRunReader()
+	r := new(AppRows)
 	defer r.Close() // Its errors are returned below.
 	var layers []Layer
 	for _, in := range job.inputs {
@@ -213,12 +224,6 @@ func (job *runMerge) run(ctx context.Context) error {
 		return err
 	}
 	return job.install(nil)
-}
-
-func newRunReader() *AppRows {
-	r := new(AppRows)
-	r.page.wide = true
-	return r
 }
 
 // install leaves the inputs their keys from next on, or with nil none.
@@ -253,7 +258,10 @@ type runPlanner struct {
 // mergeRuns keeps the index's runs few, until ctx ends.
 func (m *Merger) mergeRuns(ctx context.Context) {
 	p := runPlanner{Merger: m, running: map[*runMerge]*workerPool{}}
-	pools := []*workerPool{{largest: math.MaxInt64, free: 1, urgency: rewrite}, {largest: quickBytes, free: 1}, {largest: 64 * quickBytes, free: 1}, {largest: math.MaxInt64, free: 1}}
+	pools := []*workerPool{{largest: math.MaxInt64, free: 1, urgency: rewrite}}
+	for _, largest := range runWorkers {
+		pools = append(pools, &workerPool{largest: largest, free: 1})
+	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { m.Index.reapWhenDue(ctx) })
@@ -327,11 +335,12 @@ func (p *runPlanner) plan(pools []*workerPool, start func(*runMerge)) {
 
 func (x *Index) reapWhenDue(ctx context.Context) {
 	for last := time.Now(); syncx.Sleep(ctx, planEvery); {
-		size := x.retiredBytes()
-		if size > 0 {
+		all, size := x.retiredBytes()
+		if all > 0 {
+			x.reapUpTo(0)
 			x.reapFlushed()
 		}
-		if left := x.retiredBytes(); left == 0 || left < size {
+		if _, left := x.retiredBytes(); left == 0 || left < size {
 			last = time.Now()
 		} else if left >= reapBytes || x.pressed.Load() > 0 || time.Since(last) >= reclaimEvery {
 			_ = x.reap(ctx) // It is tried again.

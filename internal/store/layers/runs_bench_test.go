@@ -11,11 +11,11 @@ import (
 
 // A record's bytes and the rate of merges are from Larkfeed's BenchmarkScaleModel. The shares are arithmetic.
 const (
-	modelBytesPerRecord, modelCounterShare, modelCounterBytes = 54, 0.22, 14
-	modelTreeShare                                            = 0.004
-	modelTreeCache                                            = 32 << 30 / 20
-	modelLoadRate, modelLiveRate, modelMergeRate              = 850_000, 3_000, 130e6 // records, and a worker's bytes, a second
-	modelPosts, modelLikes                                    = 25, 5                 // in a request, and of a post
+	modelBytesPerRecord, modelCounterShare       = 48, 0.17
+	modelTreeShare                               = 0.004
+	modelTreeCache                               = 32 << 30 / 20
+	modelLoadRate, modelLiveRate, modelMergeRate = 850_000, 3_000, 110e6 // records, and a worker's bytes, a second
+	modelPosts, modelLikes                       = 25, 5                 // in a request, and of a post
 )
 
 // BenchmarkRunsAtFullSize plays the real choice of merges on runs that are only sizes. It prints the blocks that
@@ -24,9 +24,16 @@ func BenchmarkRunsAtFullSize(*testing.B) {
 	fmt.Println("records  state                       runs  blocks  rewrites")
 	for _, records := range []float64{24e6, 1e9, 27e9, 70e9} {
 		m := &runModel{}
-		for m.taken < int64(records*modelBytesPerRecord) {
-			m.step(planEvery, modelLoadRate, 0)
+		var late []float64
+		for all := int64(records * modelBytesPerRecord); m.taken < all; {
+			m.step(3500*time.Millisecond, modelLoadRate, 0) // A full taking has about 3M records.
+			if m.taken > all*3/4 {
+				late = append(late, m.blocks())
+			}
 		}
+		slices.Sort(late)
+		m.print(records, "last quarter, median", late[len(late)/2])
+		m.print(records, "last quarter, most", slices.Max(late))
 		m.print(records, "just loaded", m.blocks())
 		for _, phase := range []struct {
 			name     string
@@ -45,7 +52,7 @@ func BenchmarkRunsAtFullSize(*testing.B) {
 type runModel struct {
 	now            time.Duration
 	runs           []*run
-	merges         [3]*modelMerge // by pool
+	merges         [len(runWorkers)]*modelMerge // by pool
 	taken, written int64
 }
 
@@ -82,7 +89,7 @@ func (m *runModel) step(length time.Duration, records, requests float64) {
 			}
 		}
 	}
-	for pool, largest := range []int64{quickBytes, 64 * quickBytes, math.MaxInt64} {
+	for pool, largest := range runWorkers {
 		if m.merges[pool] != nil {
 			continue
 		}
@@ -101,7 +108,7 @@ func (m *runModel) step(length time.Duration, records, requests float64) {
 // pages is how many of a run's a post's count reads. With a filter, that is mostly if the run has one of its likes.
 func (m *runModel) pages(r *run) float64 {
 	size := float64(r.bytes())
-	if size*modelCounterShare/modelCounterBytes > filteredCounters {
+	if size >= gatheredRunBytes {
 		return 1
 	}
 	return min(1, 0.02+modelLikes*size/float64(m.taken))

@@ -9,10 +9,12 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
@@ -22,8 +24,8 @@ import (
 const (
 	// A run has up to mostParts files, so that they all stay open, and a merge can free its inputs as it goes.
 	mostParts, leastPartBytes = 32, 256 << 20
-	// filteredCounters is the most that a file's filter holds. Files with more are few.
-	filteredCounters = 1 << 21
+	// Runs made of less than gatheredRunBytes have filters, unless a file has over filteredCounters.
+	filteredCounters = 1 << 23
 )
 
 var errNoRoom = errors.New("the disk has too little room for the index")
@@ -46,12 +48,13 @@ type runWriter struct {
 	label    []byte // of the page
 	filter   pebble.FilterWriter
 	counters int
+	small    bool
 }
 
 func (m *Merger) newRunWriter(inputBytes int64) *runWriter {
 	w := &runWriter{Merger: m, run: run{ID: newID(), Apps: map[uint32]shardSet{}, reads: new(atomic.Int64)}, purged: roaring64.New()}
-	w.partBytes, w.page.wide = max(m.leastPart, inputBytes/mostParts), true
-	if m.leastPart == 0 {
+	w.partBytes, w.page.mark = max(m.leastPart, inputBytes/mostParts), wideMark
+	if w.small = inputBytes < gatheredRunBytes; m.leastPart == 0 {
 		w.partBytes = max(w.partBytes, leastPartBytes)
 	}
 	return w
@@ -110,6 +113,7 @@ func (w *runWriter) write(ctx context.Context, rows *mergeRows, rest func()) err
 	if w.out == nil {
 		return nil
 	}
+	w.page.finish()
 	return errors.Join(w.out.Add(w.label, w.page.out), w.endPart())
 }
 
@@ -124,7 +128,7 @@ func (w *runWriter) add(r *kv.Row, kind byte) error {
 			return err
 		}
 	}
-	if kind == kindCounter && w.counters <= filteredCounters {
+	if kind == kindCounter && w.filtered() {
 		if name := nameOf(r.Key); len(w.page.out) == 0 || !bytes.Equal(name, w.page.last[:w.page.name]) {
 			w.filter.AddKey(name)
 			w.counters++
@@ -134,8 +138,11 @@ func (w *runWriter) add(r *kv.Row, kind byte) error {
 	return nil
 }
 
+func (w *runWriter) filtered() bool { return w.small && w.counters <= filteredCounters }
+
 // endPage labels the next with as little of its first key as tells it from the last.
 func (w *runWriter) endPage(next []byte) error {
+	w.page.finish()
 	if err := w.out.Add(w.label, w.page.out); err != nil {
 		return err
 	}
@@ -152,7 +159,7 @@ func (w *runWriter) beginPart() (err error) {
 	if len(w.Parts) > 0 && w.mostRoom() < w.partBytes {
 		return errNoRoom
 	}
-	w.part, w.counters = part{ID: newID(), From: bytes.Clone(w.label)}, 0
+	w.part, w.counters = part{ID: newID(), From: bytes.Clone(w.label), Checked: actor.At(time.Now())}, 0
 	w.filter = keyFilter.NewWriter(pebble.TableFilter)
 	w.out, err = w.Index.createFile(w.part.ID)
 	return err
@@ -160,7 +167,7 @@ func (w *runWriter) beginPart() (err error) {
 
 func (w *runWriter) endPart() (err error) {
 	var filter, purged []byte
-	if w.counters <= filteredCounters {
+	if w.filtered() {
 		filter = w.filter.Finish(nil)
 	}
 	if !w.Clean && !w.purged.IsEmpty() {

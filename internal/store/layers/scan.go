@@ -18,6 +18,8 @@ type Range struct {
 	// With keeps only the entries whose repo also has the same key with each of these in
 	// the place of Prefix. That intersects lists, such as those of a search's words.
 	With [][]byte
+	// Without keeps only those whose repo has it with none of these.
+	Without [][]byte `cbor:",omitempty"`
 	// After is the Cursor of the last entry of the previous page.
 	After []byte
 	// Reverse reads from the highest key down.
@@ -54,16 +56,16 @@ func (r Range) follows(cursor []byte) bool {
 type Scanner struct {
 	*Reading
 	start  kv.Key
-	walks  []*walk           // for a range's own prefix, and then each of With
+	walks  []*walk           // for a range's own prefix, and then each of its others
 	owners map[uint64]string // by repo and shard; "" for one that is not served
 }
 
 // Scanner returns one.
 func (x *Reading) Scanner() *Scanner {
-	return &Scanner{Reading: x, start: Space{App: x.app}.start(nil, kindIndex).Clip(), owners: map[uint64]string{}}
+	return &Scanner{Reading: x, start: x.wideStart(kindIndex), owners: map[uint64]string{}}
 }
 
-// Visit is shown an entry and its shard, and returns whether to go on. An entry that is deleted, that With leaves out, whose
+// Visit is shown an entry and its shard, and returns whether to go on. An entry that is deleted, that another list leaves out, whose
 // repo is not served or whose shard was not asked for has only its Cursor, or is passed over. The caller decides how many of those to bear.
 type Visit func(IndexEntry, store.Shard) bool
 
@@ -78,44 +80,20 @@ func (x *Scanner) ScanList(r Range, number uint16, repo uint32, fn Visit) {
 
 // scan makes each cursor of what follows base in the entry's wide key, and then tail.
 func (x *Scanner) scan(r Range, only uint32, base kv.Key, tail []byte, fn Visit) {
-	prefix := x.start.Escaped(r.Prefix).Clip()
-	span := r.within(prefix, kv.Key.Escaped)
-	if end := len(r.After) - len(tail) - 2; end > 0 { // Seek to the key, and leave the rest to the comparison below.
-		span = entriesFrom(span, append(base, r.After[:end]...))
-	}
-	for len(x.walks) <= len(r.With) {
-		x.walks = append(x.walks, x.newWalk())
-	}
-	rows, others := x.walks[0], make([]companion, len(r.With))
-	for i, other := range r.With {
-		others[i] = companion{walk: x.walks[1+i], prefix: x.start.Escaped(other).Clip()}
-	}
-	var k kv.Key
-	for rows.start(span, span); rows.valid(); {
-		k = append(k[:0], rows.key()...)
-		e, next := IndexEntry{Cursor: slices.Concat(k[len(base):], tail)}, k[len(prefix):]
-		wanted := r.follows(e.Cursor)
-		matches := wanted && rows.present() && (only == 0 || repoOf(k[:len(k)-2]) == only)
-		for i := 0; matches && i < len(others); i++ {
-			matches, next = others[i].has(next, r.Reverse)
-		}
+	x.match(r, only, base, tail, func(k, value []byte, matches bool) bool {
+		e := IndexEntry{Cursor: slices.Concat(k[len(base):], tail)}
 		if matches {
 			e.DID = x.owner(k)
 		}
 		if e.DID != "" {
-			e.Key, e.Value = unescaped(nameOf(k)[len(x.start):]), rows.heap[0].row().CopyValue()
+			e.Key, e.Value = unescaped(nameOf(k)[len(x.start):]), append([]byte{}, value...)
 		}
-		if wanted && !fn(e, shardOf(k)) || next == nil {
-			return
-		}
-		for rows.next(); rows.valid() && bytes.Equal(rows.key(), k); {
-			rows.next()
-		}
-		if len(others) > 0 {
-			rows.skipTo(span, append(prefix, next...))
-		}
-	}
+		return fn(e, shardOf(k))
+	})
 }
+
+// CursorKey returns the key in a cursor of [Scanner.Scan].
+func CursorKey(cursor []byte) []byte { return unescaped(cursor[:max(len(cursor)-wideSuffix, 0)]) }
 
 func (x *Scanner) owner(wide []byte) string {
 	id := binary.BigEndian.Uint64(wide[len(wide)-wideSuffix:])
@@ -129,25 +107,4 @@ func (x *Scanner) owner(wide []byte) string {
 	}
 	x.owners[id] = did
 	return did
-}
-
-// companion finds the entries under one of a Range's With prefixes, in the scan's order.
-type companion struct {
-	*walk
-	prefix kv.Key
-	begun  bool
-}
-
-// has reports whether there is an entry whose wide key ends in rest. The scan may leap to next, and ends if that is nil.
-func (c *companion) has(rest []byte, reverse bool) (found bool, next []byte) {
-	k, span := append(c.prefix, rest...), kv.Span{Lo: c.prefix, Hi: c.prefix.End(), Reverse: reverse}
-	if !c.begun {
-		left := leftOf(span, k)
-		c.start(left, left)
-		c.begun = true
-	}
-	if c.skipTo(span, k); !c.valid() {
-		return false, nil
-	}
-	return bytes.Equal(c.key(), k) && c.present(), c.key()[len(c.prefix):]
 }

@@ -120,6 +120,7 @@ func (s *Stack) Publish(w *store.Writes, stages []Layer, now actor.Time) {
 		}
 		stage.since = now
 		s.publish(w, stage)
+		s.known.staged(stage.repo)
 	}
 }
 

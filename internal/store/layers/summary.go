@@ -1,6 +1,7 @@
 package layers
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -24,10 +25,11 @@ const filteredKeys = 1 << 18
 
 const keyFilter = bloom.FilterPolicy(10)
 
-// summary lets a read pass over a layer in blocks. It is stored as the filter after its length, then the repos.
+// summary lets a read pass over a layer in blocks. It is stored as the filter after its length, then the repos, then any tails.
 type summary struct {
 	filter []byte // empty if the layer has too many keys
 	repos  *roaring.Bitmap
+	tails  []byte
 }
 
 func (s *summary) mayHave(k []byte) bool {
@@ -75,6 +77,7 @@ func (w *layerWriter) closePage() error {
 		return nil
 	}
 	defer w.page.reset()
+	w.page.finish()
 	return w.write(partBlock, w.page.last, w.page.out)
 }
 
@@ -99,6 +102,9 @@ func (w *layerWriter) finish() error {
 		return err
 	}
 	value := append(append(binary.AppendUvarint(nil, uint64(len(filter))), filter...), repos...)
+	if t := w.page.tails; t != nil {
+		value, w.bytes = append(value, t.list...), w.bytes+tailSaves*t.uses
+	}
 	w.summary = xxhash.Sum64(value)
 	return w.write(partSummary, nil, value)
 }
@@ -118,7 +124,9 @@ func newSummaryCache(bytes int64) *summaryCache {
 	return c
 }
 
-func (s *summary) size() int64 { return 256 + int64(len(s.filter)) + int64(s.repos.GetSizeInBytes()) }
+func (s *summary) size() int64 {
+	return 256 + int64(len(s.filter)+len(s.tails)) + int64(s.repos.GetSizeInBytes())
+}
 
 func (c *summaryCache) get(sum uint64) (*summary, bool) {
 	c.mu.Lock()
@@ -152,24 +160,33 @@ func (r *AppRows) summary(l *Layer) *summary {
 
 func (r *AppRows) loadSummary(l *Layer) *summary {
 	s, ok := summaries.get(l.summary)
-	if ok {
-		return s
-	}
-	s = &summary{repos: roaring.New()}
-	it := r.bounded(l.prefix(nil, r.view.Shard).Tag(partSummary))
-	var c codec.Codec
-	if it.First() {
-		c.In = r.value()
-	}
-	if r.fail(it.Error()); r.err == nil && xxhash.Sum64(c.In) != l.summary {
-		r.fail(fmt.Errorf("%w: the summary of a layer", store.ErrCorrupt))
-	}
-	if r.err == nil {
-		s.filter = append(s.filter, c.ReadBytes()...)
-		r.fail(s.repos.UnmarshalBinary(c.In))
-	}
-	if r.err == nil {
-		summaries.add(l.summary, s)
+	if !ok {
+		if s = r.readSummary(l); r.err == nil {
+			summaries.add(l.summary, s)
+		}
 	}
 	return s
+}
+
+func (r *AppRows) readSummary(l *Layer) *summary {
+	s, c := &summary{repos: roaring.New()}, codec.Codec{In: r.storedSummary(l)}
+	if r.err == nil {
+		s.filter = append(s.filter, c.ReadBytes()...)
+		n, err := s.repos.ReadFrom(bytes.NewReader(c.In))
+		r.fail(err)
+		s.tails = append(s.tails, c.In[n:]...)
+	}
+	return s
+}
+
+// storedSummary is valid until r's next read.
+func (r *AppRows) storedSummary(l *Layer) (value []byte) {
+	it := r.bounded(l.prefix(nil, r.view.Shard).Tag(partSummary))
+	if it.First() {
+		value = r.value()
+	}
+	if r.fail(it.Error()); r.err == nil && xxhash.Sum64(value) != l.summary {
+		r.fail(fmt.Errorf("%w: the summary of a layer", store.ErrCorrupt))
+	}
+	return value
 }

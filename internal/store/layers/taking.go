@@ -13,9 +13,49 @@ import (
 const (
 	// mostTaken layers go into one taking, and it fetches takingAhead of each at once.
 	mostTaken, takingAhead = 1024, 16 << 10
-	// A taking of large layers, as when a replica has arrived, stops adding to them at this size.
-	largeTakingBytes = 1 << 30
+	// A taking stops adding layers at takingBytes. If they are large, as when a replica has arrived, it goes on to largeTakingBytes.
+	takingBytes, largeTakingBytes = 256 << 20, 1 << 30
+	// A load is under way for loadingFor after a tick has brought loadingBytes of layers. The index is unread once no reader has come for unreadAfter.
+	loadingBytes, loadingFor, unreadAfter = 1 << 20, 3 * time.Second, 10 * time.Second
 )
+
+// takingPace says when layers are taken. As a rule that is at each tick, so that reads find few outside the index.
+// But during a load that nobody reads, takings wait until they are full. That spares each row a merge of runs.
+type takingPace struct {
+	ticked           bool // since the last plan
+	waiting          bool
+	backlog          int64 // its bytes at the last tick, less what has been taken since
+	readAt, loadedAt time.Time
+}
+
+// backlogOf returns how many layers, and bytes, are neither in the index nor in a job.
+func backlogOf(candidates []*candidate) (layers int, bytes int64) {
+	for _, c := range candidates {
+		for _, l := range c.layers[c.covered:] {
+			if !c.busy[l.layerID] {
+				layers, bytes = layers+1, bytes+l.bytes
+			}
+		}
+	}
+	return layers, bytes
+}
+
+func (p *takingPace) tick(x *Index, candidates []*candidate) {
+	if x != nil && x.asked.Swap(false) {
+		p.readAt = time.Now()
+	}
+	_, bytes := backlogOf(candidates)
+	if bytes-p.backlog >= loadingBytes {
+		p.loadedAt = time.Now()
+	}
+	erasing := slices.ContainsFunc(candidates, func(c *candidate) bool { return c.pressed })
+	p.ticked, p.waiting, p.backlog = true, time.Since(p.loadedAt) < loadingFor && time.Since(p.readAt) >= unreadAfter && !erasing, bytes
+}
+
+func (p *takingPace) due(candidates []*candidate) bool {
+	layers, bytes := backlogOf(candidates)
+	return p.ticked && !p.waiting || layers >= mostTaken || bytes >= takingBytes
+}
 
 // taking makes the index's newest run of the next layers of some shards, and adds those to their covers.
 type taking struct {
@@ -40,14 +80,14 @@ func (e shardError) Unwrap() error { return e.error }
 
 // newTaking takes layers of up to largest bytes each, while there is room. It returns nil if there are none.
 func (m *Merger) newTaking(candidates []*candidate, largest, room int64) *taking {
-	t, count := &taking{Merger: m}, 0
+	t, count, full := &taking{Merger: m}, 0, max(takingBytes, min(largest, largeTakingBytes))
 	for _, c := range slices.SortedStableFunc(slices.Values(candidates), func(a, b *candidate) int { return b.unindexed() - a.unindexed() }) {
 		next := c.layers[c.covered:]
 		if len(next) == 0 || largest > quickBytes && next[0].bytes <= quickBytes {
 			continue
 		}
 		n := 0
-		for ; n < len(next) && count < mostTaken && t.bytes < min(largest, largeTakingBytes); n, count = n+1, count+1 {
+		for ; n < len(next) && count < mostTaken && t.bytes < full; n, count = n+1, count+1 {
 			l := next[n]
 			if c.busy[l.layerID] || l.tag == kv.TagApp || l.bytes > min(largest, room-t.bytes) {
 				break
@@ -77,15 +117,11 @@ func (t *taking) room() int64 { return t.bytes }
 func (t *taking) run(ctx context.Context) error {
 	w := t.newRunWriter(t.bytes)
 	defer w.close()
-	var inputs []mergeInput
-	sources := make([]AppRows, len(t.shares))
+	inputs, sources := make([]mergeInput, len(t.shares)), make([]AppRows, len(t.shares))
 	for i, share := range t.shares {
 		sources[i].view = store.View{Shard: share.shard, Reader: t.DB}
-		defer sources[i].Close() // Its errors are returned below.
-		inputs = append(inputs, sources[i].mergeInputs(share.layers, takingAhead)...)
-	}
-	for i := range inputs {
-		inputs[i].purged = w.purged // The marks sort first, so it is whole before the first row.
+		defer sources[i].Close()                                                         // Its errors are returned below.
+		inputs[i].wide = newWideRows(&sources[i], share.layers, len(t.shares), w.purged) // The marks sort first, so it is whole before the first row.
 	}
 	err := w.write(ctx, newMergeRows(inputs), func() {
 		for i := range sources {

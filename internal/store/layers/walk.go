@@ -41,16 +41,20 @@ func (x *Reading) newWalk() *walk {
 	return w
 }
 
-// start moves to the first row of a span, which is given for shards' keys and for wide ones.
+// start moves to the first row of a span, which is given for shards' keys and for wide ones. Both have the app's tag.
 func (w *walk) start(narrow, wide kv.Span) {
 	w.heap, w.reverse = w.heap[:0], narrow.Reverse
-	for i := 0; i < len(w.sources) && bytes.Compare(narrow.Lo, narrow.Hi) < 0; i++ {
+	if bytes.Compare(narrow.Lo, narrow.Hi) >= 0 {
+		return
+	}
+	narrow = untagged(narrow)
+	for i := range w.sources {
 		s, span := &w.sources[i], narrow
 		if s.layer.run != nil {
 			span = wide
 		}
-		if s.start(s.of, span, leastAhead) {
-			s.noteKey()
+		if s.start(s.of, span) {
+			s.noteKey(w.tag)
 			w.heap = append(w.heap, s)
 		}
 	}
@@ -61,9 +65,9 @@ func (w *walk) start(narrow, wide kv.Span) {
 
 func (s *source) row() *kv.Row { return &s.rows[s.at] }
 
-func (s *source) noteKey() {
+func (s *source) noteKey(tag appTag) {
 	if s.key = s.row().Key; s.layer.run == nil {
-		s.own = widen(s.own[:0], s.key, s.of.view.Shard)
+		s.own = widen(s.own[:0], s.key, tag, s.of.view.Shard)
 		s.key = s.own
 	}
 }
@@ -122,7 +126,7 @@ func (w *walk) next() { w.moved(w.heap[0].next(w.heap[0].of)) }
 func (w *walk) moved(hasRow bool) {
 	switch last := len(w.heap) - 1; {
 	case hasRow:
-		w.heap[0].noteKey()
+		w.heap[0].noteKey(w.tag)
 	case w.heap[0].of.err != nil:
 		w.heap = w.heap[:0]
 	default:
@@ -155,8 +159,10 @@ func (w *walk) skipTo(span kv.Span, wide []byte) {
 	for w.valid() && w.before(w.key(), wide) {
 		if s := w.heap[0]; bytes.Equal(s.key[:len(s.key)-2], wide[:len(wide)-2]) {
 			w.next()
-		} else {
+		} else if s.layer.run != nil {
 			w.moved(s.skipTo(s.of, span))
+		} else {
+			w.moved(s.skipTo(s.of, untagged(span)))
 		}
 	}
 }

@@ -16,11 +16,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 )
 
 const blobSuffix = ".blob"
 
-var errBadFile = errors.New("a file of the data store is missing or damaged")
+var errBadFile = bulk.ErrDamaged
 
 // IsBadFile reports whether err is a failed checksum, a bad sector or a lost file. Only that is known to be
 // this node's own: what the log delivered is the same on every replica.

@@ -78,7 +78,7 @@ func (c *Cache) Keep(ctx context.Context, db *pebble.DB) {
 }
 
 func (c *Cache) makeUp(db *pebble.DB) {
-	all := db.Metrics()
+	all := Metrics(db)
 	m := all.MemTable
 	extra := max(0, (int64(m.Size+m.ZombieSize)+c.memTableBytes/2)/c.memTableBytes-usualMemTables) * c.memTableBytes
 	c.measure.Do(func() { c.rowBytes = rowBytes(db) })

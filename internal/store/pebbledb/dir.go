@@ -9,42 +9,64 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 )
 
-// inspect refuses a store that Pebble would harm by opening it, and returns the names of the blob
-// files that it has lost. It changes nothing, so that what is missing can still be put back.
-func inspect(dir string, opts *pebble.Options) (lost []string, err error) {
-	names, _ := opts.FS.List(dir) // Pebble creates the directory, or says what is wrong with it.
-	if err := checkDir(dir, slices.Clone(names)); err != nil {
-		return nil, err
-	} else if !slices.ContainsFunc(names, isDataFile) {
-		return nil, nil // There is nothing to lose, and a crash may have cut its creation short.
-	}
-	// The lock comes first, as a running node's files keep changing.
-	opts = opts.Clone()
-	if opts.Lock, err = pebble.LockDirectory(dir, opts.FS); err != nil {
+// openChecked opens a store unless Pebble would harm it, and notes in blobs the files that it has lost.
+// A refusal changes nothing, so that what is missing can still be put back. The brake must be on.
+func openChecked(dir string, opts *pebble.Options, blobs *blobCheckingFS) (*pebble.DB, error) {
+	names, err := inspect(dir, opts.FS)
+	if err != nil {
 		return nil, err
 	}
-	defer opts.Lock.Close()
-	if _, err := describe(opts.FS, dir); err != nil {
-		return nil, err
-	}
-	opts.ReadOnly = true
-	db, err := pebble.Open(dir, opts)
-	if errors.Is(err, fs.ErrNotExist) { // a table
+	db, err := pebble.Open(dir, opts) // It looks for every table before it deletes any.
+	if errors.Is(err, fs.ErrNotExist) && hasData(names) || isWrongSize(err) {
 		return nil, fmt.Errorf("%w: %s", errBadFile, err.Error())
 	} else if err != nil {
 		return nil, err
 	}
-	names, err = opts.FS.List(dir)
-	slices.Sort(names)
+	present := make(map[string]bool, len(names))
+	for _, name := range names {
+		present[name] = true
+	}
+	var lost []string
 	for file := range db.DebugCurrentVersion().BlobFiles.All() {
-		name := file.Physical.FileNum.String() + blobSuffix
-		if _, found := slices.BinarySearch(names, name); !found {
+		if name := file.Physical.FileNum.String() + blobSuffix; !present[name] {
 			lost = append(lost, name)
 		}
 	}
-	return lost, errors.Join(err, db.Close())
+	if len(lost) == 0 {
+		return db, nil
+	} else if err := db.Close(); err != nil {
+		return nil, err
+	}
+	blobs.lost = lost
+	return pebble.Open(dir, opts)
+}
+
+// isWrongSize knows Pebble's error for a table that was cut short, which has no type.
+func isWrongSize(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "object size mismatch")
+}
+
+// inspect checks the directory and the files that describe its store, and lists it.
+func inspect(dir string, fsys vfs.FS) (names []string, err error) {
+	names, _ = fsys.List(dir) // Pebble creates the directory, or says what is wrong with it.
+	if err := checkDir(dir, slices.Clone(names)); err != nil {
+		return nil, err
+	} else if !hasData(names) {
+		return names, nil // There is nothing to lose, and a crash may have cut its creation short.
+	}
+	lock, err := pebble.LockDirectory(dir, fsys) // A running node's files keep changing.
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if _, err := describe(fsys, dir); err != nil {
+		return nil, err
+	}
+	return fsys.List(dir)
 }
 
 // describe checks a store's markers and its manifest.
@@ -60,6 +82,10 @@ func describe(fsys vfs.FS, dir string) (*pebble.DBDesc, error) {
 		return nil, fmt.Errorf(noMarker, dir, "format-version")
 	}
 	return desc, checkManifest(fsys, desc.ManifestFilename)
+}
+
+func hasData(names []string) bool {
+	return slices.ContainsFunc(names, isDataFile) || slices.ContainsFunc(names, bulk.IsFile)
 }
 
 func isDataFile(name string) bool {

@@ -14,6 +14,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/sched"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -30,12 +32,14 @@ const (
 
 // Eraser takes deleted rows off the disk. Left to itself, Pebble may keep one for good: it compacts only where
 // much is written, and rewrites only the blob files with much garbage. A pass writes every table and blob file
-// anew, which also gathers the many small blob files that flushes leave. The zero value is ready for Open.
+// anew, and then each bulk file that has any garbage. The zero value is ready for Open.
 type Eraser struct {
 	rewriting atomic.Bool               // compactions copy the values in blob files
 	passing   atomic.Bool               // a pass is under way
 	failed    atomic.Bool               // a step has, and no pass has ended since in which none did
 	fences    atomic.Pointer[[2][]byte] // where new tables end during a step
+	pinned    atomic.Bool               // the last step for bulk files waited for the Raft log
+	sched     *sched.Scheduler
 	room      *room
 	fs        vfs.FS
 	dir       string
@@ -48,9 +52,13 @@ type erasure struct {
 	From  []byte     `cbor:"2,keyasint,omitempty"` // nil between passes
 	// Failed is set if a step of the pass did.
 	Failed bool `cbor:"3,keyasint,omitempty"`
+	// Files marks the bulk files, from when the tables are done until those are erased too.
+	Files uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 func newPass(now actor.Time) erasure { return erasure{Began: now, From: []byte{0}} }
+
+func (p erasure) ended() bool { return p.From == nil && p.Files == 0 }
 
 // readOwn decodes one of the node's own rows. It leaves a zero value if that fails, since saving it again is the cure.
 func readOwn[T any](db *pebble.DB, k []byte) (row T) {
@@ -79,6 +87,7 @@ func (e *Eraser) Step(ctx context.Context, db *pebble.DB, now actor.Time, every 
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	p := readOwn[erasure](db, erasureKey)
+	due := p.Began.Add(every) <= now || p.Failed && p.Began.Add(failedEvery) <= now
 	switch {
 	case p.From != nil:
 		worked = true
@@ -88,15 +97,37 @@ func (e *Eraser) Step(ctx context.Context, db *pebble.DB, now actor.Time, every 
 		} else if errors.Is(err, ErrNoRoom) {
 			return false, err // The step is made again.
 		}
-		if p.Failed = p.Failed || err != nil; p.Failed || p.From == nil {
-			e.failed.Store(p.Failed)
+		if p.Failed = p.Failed || err != nil; p.From == nil {
+			p.Files = uint64(bulk.Of(db).Mark())
+		}
+	case p.Files != 0:
+		var left bulk.Erasure
+		if left, err = bulk.Of(db).Erase(e.sched.For(ctx, sched.Merge), bulk.File(p.Files)); ctx.Err() != nil {
+			return false, ctx.Err()
+		}
+		e.pinned.Store(left == bulk.Pinned)
+		switch p.Failed, worked = p.Failed || err != nil, true; {
+		case left == bulk.Erased:
+			p.Files = 0
+		case left == bulk.Erasing:
+		case due: // What it waits for must not hold up the tables' next pass, which takes these files over.
+			p = newPass(now)
+		case left == bulk.BeingRead:
+			syncx.Sleep(ctx, wipePoll)
+		case left == bulk.Pinned:
+			worked = false
+		default:
+			worked, err = false, errors.Join(err, ErrNoRoom)
 		}
 	case p.Began == 0 || p.Began > now:
 		p.Began = now
-	case p.Began.Add(every) <= now, p.Failed && p.Began.Add(failedEvery) <= now:
+	case due:
 		p, worked = newPass(now), true
 	default:
 		return false, nil
+	}
+	if p.Failed || p.ended() {
+		e.failed.Store(p.Failed)
 	}
 	e.passing.Store(p.From != nil)
 	return worked, errors.Join(err, saveOwn(db, erasureKey, p))
@@ -111,6 +142,18 @@ func (e *Eraser) Resume(db *pebble.DB) {
 
 // Failed reports whether a pass has left files out, and no later one has made up for that.
 func (e *Eraser) Failed() bool { return e.failed.Load() }
+
+// WaitsForLog reports whether the Raft log's entries keep bulk files from being erased.
+func (e *Eraser) WaitsForLog() bool { return e.pinned.Load() }
+
+// Collect frees the bulk files' garbage until ctx ends. The Raft log must have pinned its files.
+func (e *Eraser) Collect(ctx context.Context, db *pebble.DB, failed func(error)) {
+	for ctx = e.sched.For(ctx, sched.Merge); syncx.Sleep(ctx, bulk.CollectEvery); sched.Done(ctx) {
+		if err := bulk.Of(db).Collect(ctx, time.Now()); err != nil && ctx.Err() == nil {
+			failed(err)
+		}
+	}
+}
 
 // mostGarbage is the part of the blob files that may be dead before Pebble rewrites some. A pass copies
 // values long before it is done with their files, so on a tight disk it needs that room back sooner.

@@ -26,11 +26,15 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/sched"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
 // mostTableBytes bounds a table's filter, which a read that misses the cache must load whole.
 const mostTableBytes = 64 << 20
+
+// bulkHandles is the bulk files' part of the store's open files.
+var bulkHandles = min(files.Store/4, 1<<14)
 
 // Options describes a node's data store.
 type Options struct {
@@ -47,12 +51,14 @@ type Options struct {
 	Sched           *sched.Scheduler // optional
 	// Reserve, if set, gives the free space under which a disk is nearly full. Compactions then fail rather than fill it.
 	Reserve func(vfs.DiskUsage) uint64
+	// BulkFileBytes, if set, makes the bulk files small, for tests.
+	BulkFileBytes int64
 }
 
 // Open opens the data store. It has no write-ahead log: the Raft log is one.
 func Open(o Options) (*pebble.DB, error) {
 	eraser := cmp.Or(o.Eraser, new(Eraser))
-	eraser.fs, eraser.dir = cmp.Or(o.FS, vfs.Default), o.Dir
+	eraser.fs, eraser.dir, eraser.sched = cmp.Or(o.FS, vfs.Default), o.Dir, o.Sched
 	if o.Cache == nil {
 		o.Cache = NewCache(0)
 	}
@@ -68,7 +74,8 @@ func Open(o Options) (*pebble.DB, error) {
 	}
 	blobs := &blobCheckingFS{FS: manifestNotingFS{manifestCopyingFS{markerSyncingFS{turnsFS{eraser.fs, o.Sched, true}}}}, report: damaged, openBlobs: new(sync.Map)}
 	o.Cache.files, o.Cache.dir = blobs, o.Dir
-	rewrites := &rewriteGuardingFS{FS: blobs}
+	withBulk := &bulkFS{FS: blobs}
+	rewrites := &rewriteGuardingFS{FS: withBulk}
 	brake := cmp.Or(o.Brake, new(Brake))
 	brake.on.Store(true)
 	defer brake.on.Store(false)
@@ -88,7 +95,7 @@ func Open(o Options) (*pebble.DB, error) {
 		L0StopWritesThreshold:       1000, // Backfill yields long before; live writes never stop.
 		LBaseMaxBytes:               512 << 20 / o.Cache.divide,
 		MaxManifestFileSize:         1, // It is written anew once its edits outnumber the tables, so that it forgets old tables' keys.
-		MaxOpenFiles:                files.Store,
+		MaxOpenFiles:                files.Store - bulkHandles,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)*3/8) },
 		EventListener: &pebble.EventListener{
 			DataCorruption: damaged, BackgroundError: o.backgroundErrors(), BlobFileRewriteBegin: rewrites.begin,
@@ -117,10 +124,12 @@ func Open(o Options) (*pebble.DB, error) {
 			RewriteMinimumAge: time.Minute, TargetGarbageRatio: rewrites.garbageRatio(eraser.mostGarbage()),
 		}
 	}
-	var db *pebble.DB
-	lost, err := inspect(o.Dir, opts)
-	if blobs.lost = lost; err == nil {
-		db, err = pebble.Open(o.Dir, opts)
+	db, err := openChecked(o.Dir, opts, blobs)
+	if err == nil {
+		err = withBulk.open(db, bulk.Options{
+			FS: eraser.fs, Dir: o.Dir, MostOpen: bulkHandles, FileBytes: o.BulkFileBytes, WriteBack: writeBackInTurns(o.Sched), OnDamage: damaged,
+			Room: func() (uint64, bool) { return room.available(), room.tight() },
+		})
 	}
 	if errors.Is(err, syscall.EAGAIN) { // its lock is held
 		return nil, fmt.Errorf("another node is using the data store in %s", o.Dir)
@@ -128,7 +137,7 @@ func Open(o Options) (*pebble.DB, error) {
 		return nil, fmt.Errorf("open the data store: %w", err)
 	}
 	removeStrayCopies(eraser.fs, o.Dir)
-	for _, name := range lost {
+	for _, name := range blobs.lost {
 		damaged(pebble.DataCorruptionInfo{Path: blobs.PathJoin(o.Dir, name), Details: fs.ErrNotExist})
 	}
 	return db, nil
@@ -154,12 +163,11 @@ func spanPolicy(first []byte) (_ pebble.SpanPolicy, end []byte) {
 }
 
 // DiskBytes is the size of the store's files.
-func DiskBytes(db *pebble.DB) uint64 { return diskBytes(db.Metrics()) }
+func DiskBytes(db *pebble.DB) uint64 { return diskBytes(Metrics(db)) + bulk.Of(db).DiskBytes() }
 
 func diskBytes(m *pebble.Metrics) uint64 {
 	// Pebble 2.1 starts its count of local blob files from zero at every Open.
-	m.BlobFiles.Local.LiveSize = m.BlobFiles.LiveSize
-	return m.DiskSpaceUsage()
+	return m.DiskSpaceUsage() - m.BlobFiles.Local.LiveSize + m.BlobFiles.LiveSize
 }
 
 // backgroundErrors logs one in ten seconds, since Pebble tries a failed compaction again at once.

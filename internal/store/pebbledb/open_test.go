@@ -158,6 +158,16 @@ func TestAStoreWithADamagedManifestIsRefusedAndKept(t *testing.T) {
 	}
 }
 
+func TestAStoreThatHasLostATableOrItsEndIsRefusedAndKept(t *testing.T) {
+	t.Parallel()
+	d := writtenImage(t)
+	name := d.last(".sst")
+	for _, left := range [][]byte{nil, {}, d[name][:len(d[name])/2]} {
+		err := d.with(name, left).requireRefused(t, "%d bytes left", len(left))
+		require.True(t, IsBadFile(err), "%v", err)
+	}
+}
+
 func TestATornEndOfTheManifestIsNoDamage(t *testing.T) {
 	t.Parallel()
 	d := writtenImage(t)

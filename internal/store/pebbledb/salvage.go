@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 )
 
 // OpenToSalvage opens a stopped node's store with as few of its files as it can. It consults no table's filter and no
@@ -57,8 +59,14 @@ func OpenToSalvage(fsys vfs.FS, dir string, log *slog.Logger) (*pebble.DB, error
 	if _, err := describe(fsys, dir); errors.Join(err, db.Close()) != nil {
 		return nil, fmt.Errorf("the list of its files cannot be read: %w", err)
 	}
-	opts.ReadOnly = false
-	return pebble.Open(dir, opts)
+	withBulk := &bulkFS{FS: opts.FS}
+	opts.FS, opts.ReadOnly = withBulk, false
+	if db, err = pebble.Open(dir, opts); err != nil {
+		return nil, err
+	} else if err := withBulk.open(db, bulk.Options{FS: fsys, Dir: dir, MostOpen: bulkHandles}); err != nil {
+		return nil, err
+	}
+	return db, nil
 }
 
 // lostTablesFS takes a missing table for damage, where Pebble would end the process.

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 )
 
@@ -53,6 +54,7 @@ func OpenTable(ctx context.Context, fsys vfs.FS, path string) (*sstable.Reader, 
 // CheckFiles opens a shard's files afresh. The store keeps them open, with their metadata,
 // so it may find only at its next start that one is damaged there, or is gone.
 func (c *Cache) CheckFiles(ctx context.Context, db *pebble.DB, shard uint16) error {
+	bulk.Of(db).Reopen(shard)
 	return c.reopen(ctx, db, func(db *pebble.DB) ([]pebble.SSTableInfo, error) { return shardTables(db, shard) })
 }
 

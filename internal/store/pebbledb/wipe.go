@@ -94,12 +94,35 @@ func (e *Eraser) AwaitPass(ctx context.Context, db *pebble.DB, w Wipes, hurry fu
 		return err
 	}
 	oldest, _, err := e.numbered("", ".blob")
-	// If the wipe's row is lost, so may the pass's have been, which then only seemed to end.
-	kept, unread := kv.Get(db, wipesKey, func([]byte) error { return nil })
-	if err == nil && (pass.Failed || !kept || unread != nil || oldest != 0 && oldest <= w.LastBlob) {
+	if err == nil && (incomplete(db, pass) || oldest != 0 && oldest <= w.LastBlob) {
 		return errPassIncomplete
 	}
 	return err
+}
+
+// AwaitFiles follows AwaitPass and the shredding of the Raft log. It returns once Step has erased the bulk files too, or
+// reports false if the log must be shredded again. wake has Step called, and hurry is as in AwaitPass.
+func (e *Eraser) AwaitFiles(ctx context.Context, db *pebble.DB, wake func(), hurry func(context.Context) (stop context.CancelFunc)) (bool, error) {
+	defer hurry(ctx)()
+	e.mu.Lock()
+	e.pinned.Store(false)
+	e.mu.Unlock()
+	wake()
+	var pass erasure
+	err := poll(ctx, func() bool {
+		pass = readOwn[erasure](db, erasureKey)
+		return pass.ended() || e.pinned.Load()
+	})
+	if err == nil && pass.ended() && incomplete(db, pass) {
+		err = errPassIncomplete
+	}
+	return pass.ended(), err
+}
+
+// incomplete allows for the loss of the node's own rows, after which a pass only seems to have ended.
+func incomplete(db *pebble.DB, pass erasure) bool {
+	kept, unread := kv.Get(db, wipesKey, func([]byte) error { return nil })
+	return pass.Failed || !kept || unread != nil
 }
 
 // RenewManifest returns once Pebble has deleted its present manifests, which have the first and the last key of tables

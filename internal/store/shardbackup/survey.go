@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
@@ -179,10 +180,12 @@ func readAll(v store.View, ctx context.Context, prefix kv.Key) error {
 // scanAround is scanValues that goes on past damage, whether a read or fn meets it.
 func scanAround(v store.View, prefix kv.Key, fn func(rest, value []byte) error) (holes []Hole, err error) {
 	var from, reached, good []byte // fn has taken good, which is reached unless that one's value was damaged
+	values := bulk.NewReader(v.Reader)
+	defer values.Close()
 	for open := false; ; {
 		err := v.ScanKeys(prefix, from, func(rest []byte, it *pebble.Iterator) error {
 			reached = append(reached[:0], rest...)
-			value, err := it.ValueAndErr()
+			value, err := values.At(it)
 			if err != nil {
 				return err
 			} else if err := fn(rest, value); err != nil {
@@ -232,6 +235,8 @@ func pastDamage(v store.View, prefix kv.Key, last []byte) (next []byte) {
 
 // unfiltered finds single rows by a seek, which does without the tables' filters. A damaged one would fail every Get in its table.
 type unfiltered struct{ pebble.Reader }
+
+func (r unfiltered) Unwrap() pebble.Reader { return r.Reader }
 
 func (r unfiltered) Get(k []byte) ([]byte, io.Closer, error) {
 	it, err := r.NewIter(&pebble.IterOptions{LowerBound: k, UpperBound: kv.After(k)})

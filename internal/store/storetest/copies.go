@@ -47,6 +47,8 @@ func (d *Disk) Entry(path string) atp.Entry {
 	e := atp.Entry{Path: path, Record: record, CID: atp.SumCID([]byte{atp.CodecCBOR, atp.CodecRaw, 0, 0x7f}[d.Rand.IntN(4)], record)}
 	if d.Rand.IntN(10) == 0 {
 		e.Record = nil
+	} else if e.CID[4] < 128 {
+		e.FirstSeen = atp.MicrosFrom(e.CID[6:]) >> (e.CID[5] % 56)
 	}
 	return e
 }
@@ -88,7 +90,7 @@ func (d *Disk) Edit(m Records, n int, touched map[string]bool) *store.Writes {
 	w := d.Shard.NewWrites()
 	for range n {
 		e := d.Entry(d.Path())
-		op := atp.Op{Action: atp.Update, Path: e.Path, CID: e.CID, Record: e.Record}
+		op := atp.Op{Action: atp.Update, Path: e.Path, CID: e.CID, Record: e.Record, FirstSeen: e.FirstSeen}
 		if m[e.Path], touched[e.Path] = e, true; d.Rand.IntN(3) == 0 {
 			op = atp.Op{Action: atp.Delete, Path: e.Path}
 			delete(m, e.Path)
@@ -97,7 +99,12 @@ func (d *Disk) Edit(m Records, n int, touched map[string]bool) *store.Writes {
 	}
 	const sumBytes = 5
 	if len(m)%2 == 0 { // as before version 6
-		return rewritten(w, func(row []byte) []byte { return row[min(len(row), sumBytes):] })
+		return rewritten(w, func(row []byte) []byte {
+			if form := row[min(len(row), sumBytes):]; !bytes.HasPrefix(form, []byte{pack.FirstSeenMark}) {
+				return form
+			}
+			return row
+		})
 	}
 	return w
 }
@@ -111,7 +118,7 @@ func All(t testing.TB, seq iter.Seq2[atp.Entry, error]) (entries []atp.Entry) {
 }
 
 func sameEntry(a, b atp.Entry) bool {
-	return a.Path == b.Path && a.CID == b.CID && bytes.Equal(a.Record, b.Record) && (a.Record == nil) == (b.Record == nil)
+	return a.Path == b.Path && a.CID == b.CID && a.FirstSeen == b.FirstSeen && bytes.Equal(a.Record, b.Record) && (a.Record == nil) == (b.Record == nil)
 }
 
 func (d *Disk) LookUp(m Records, pending *store.Pending, paths ...string) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/memdisk"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
 
@@ -33,6 +34,7 @@ func NewDisk(t testing.TB, seed uint64) *Disk {
 func OpenDisk(t testing.TB, seed uint64, fs *memdisk.Disk) *Disk {
 	db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: fs, Cache: pebbledb.NewCache(64 << 20), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
+	bulk.Of(db).Allow(func() bool { return true })
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	return &Disk{store.View{Shard: 0x01ff, Reader: db}, t, db, fs, rand.New(rand.NewPCG(seed, 0)), nil}
 }
@@ -47,9 +49,12 @@ func EachSeed(t *testing.T, seeds uint64, fn func(*testing.T, *Disk)) {
 // Apply does what a replica does with an entry.
 func (d *Disk) Apply(all ...*store.Writes) {
 	for _, w := range all {
-		b := d.DB.NewBatch()
-		require.NoError(d.T, b.SetRepr(append([]byte{}, w.Repr()...)))
-		if commit := func() error { return b.Commit(pebble.NoSync) }; d.Around != nil {
+		var pins bulk.Pins
+		b, files := d.DB.NewBatch(), bulk.Of(d.DB)
+		lean, err := files.Put(uint16(w.Shard), w.Repr(), &pins)
+		require.NoError(d.T, err)
+		require.NoError(d.T, b.SetRepr(append([]byte{}, lean...)))
+		if commit := func() error { defer pins.Release(); return files.Commit(uint16(w.Shard), b) }; d.Around != nil {
 			require.NoError(d.T, d.Around(w.Repr(), commit))
 		} else {
 			require.NoError(d.T, commit())

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -50,7 +52,18 @@ func (n *Node) WipeDisk() error {
 
 // DropCache evicts the node's files, and no others, from the page cache.
 func (n *Node) DropCache() error {
-	return n.walk(func(path string, _ fs.FileInfo) error { return evict(path) })
+	var g errgroup.Group
+	g.SetLimit(32) // Their syncs then share the disk's.
+	err := n.walk(func(path string, _ fs.FileInfo) error {
+		g.Go(func() error {
+			if err := evict(path); !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			return nil
+		})
+		return nil
+	})
+	return errors.Join(err, g.Wait())
 }
 
 // BoundCache keeps the node's memory and the cached pages of its files within a limit, until ctx ends. It returns the

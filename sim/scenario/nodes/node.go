@@ -114,13 +114,7 @@ func (n *Node) command(env []string) *exec.Cmd {
 	if len(c.join) > 1 || cfg.Proxies {
 		args = append(args, "--peer-listen", n.peer, "--advertise", n.advertise, "--join", strings.Join(c.join, ","))
 	}
-	if cfg.Cores > 0 {
-		cores := make([]string, cfg.Cores)
-		for i := range cores {
-			cores[i] = strconv.Itoa(c.cores[(cfg.FirstCore+n.Index*cfg.Cores+i)%len(c.cores)])
-		}
-		args = append([]string{"taskset", "-c", strings.Join(cores, ",")}, args...)
-	}
+	args = n.Pinned(args)
 	cmd := exec.Command(args[0], args[1:]...)
 	// The user's own settings could point a node at a real relay or data directory.
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "ATMIRROR_") || strings.HasPrefix(v, "TAP_") })
@@ -133,6 +127,19 @@ func (n *Node) command(env []string) *exec.Cmd {
 	}
 	cmd.SysProcAttr = childAttr()
 	return cmd
+}
+
+// Pinned returns a command line that runs another on the node's own cores, if it has any.
+func (n *Node) Pinned(args []string) []string {
+	c, cfg := n.cluster, n.cluster.cfg
+	if cfg.Cores == 0 {
+		return args
+	}
+	cores := make([]string, cfg.Cores)
+	for i := range cores {
+		cores[i] = strconv.Itoa(c.cores[(cfg.FirstCore+n.Index*cfg.Cores+i)%len(c.cores)])
+	}
+	return append([]string{"taskset", "-c", strings.Join(cores, ",")}, args...)
 }
 
 func (n *Node) reap(p *process, doomed bool) {

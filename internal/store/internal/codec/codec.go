@@ -3,6 +3,7 @@ package codec
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 )
@@ -17,6 +18,21 @@ type Codec struct {
 
 // ReadUint reads a varint.
 func (c *Codec) ReadUint() uint64 {
+	if len(c.In) > 0 && c.In[0] < 0x80 {
+		n := c.In[0]
+		c.In = c.In[1:]
+		return uint64(n)
+	} else if len(c.In) >= 8 {
+		// Lengths vary too much to be predicted, so the bytes' sevens are pushed together without a branch.
+		n := binary.LittleEndian.Uint64(c.In)
+		if ends := ^n & 0x8080808080808080; ends != 0 {
+			c.In = c.In[bits.TrailingZeros64(ends)/8+1:]
+			n &= ends ^ (ends - 1)
+			n = n&0x007f007f007f007f | n>>1&0x3f803f803f803f80
+			n = n&0x00003fff00003fff | n>>2&0x0fffc0000fffc000
+			return n&0x000000000fffffff | n>>4&0x00fffffff0000000
+		}
+	}
 	n, size := binary.Uvarint(c.In)
 	if size <= 0 {
 		c.Failed, c.In = c.Failed || len(c.In) > 0, nil

@@ -37,7 +37,9 @@ func (s *tidState) reset() { *s = tidState{clocks: append(s.clocks[:0], 0)} }
 // A TID is microseconds, and then the number of its host's clock.
 const tidClockBits, tidClockMask = 10, 1<<10 - 1
 
-func (s *tidState) keyMillis() int64 { return int64(s.key >> tidClockBits / 1000) }
+func (s *tidState) keyMicros() int64 { return int64(s.key >> tidClockBits) }
+
+func (s *tidState) keyMillis() int64 { return s.keyMicros() / 1000 }
 
 // notePath takes the key from a path that was spelled out.
 func (s *tidState) notePath(path []byte) {
@@ -159,6 +161,8 @@ func (w *columnWriter) addValue(h *hole) {
 		w.clocks[w.did] = uint16(h.number & tidClockMask)
 	case holeDate:
 		w.numbers = binary.AppendVarint(w.numbers, int64(h.number)-w.keyMillis())
+	case holeFirstSeen:
+		w.numbers = binary.AppendVarint(w.numbers, int64(h.number)-w.keyMicros())
 	}
 }
 
@@ -269,6 +273,10 @@ func (r *columnReader) fill(dst []byte, kind holeKind, wanted bool) []byte {
 	case holeDate:
 		if millis := r.keyMillis() + r.readStep(); wanted {
 			return appendDate(dst, millis)
+		}
+	case holeFirstSeen:
+		if micros := r.keyMicros() + r.readStep(); wanted {
+			return atp.Micros(micros).Append(dst)
 		}
 	}
 	return dst

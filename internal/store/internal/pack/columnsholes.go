@@ -2,6 +2,7 @@ package pack
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ const (
 	holeDID
 	holeTID
 	holeDate
+	holeFirstSeen // from version.Seventh
 	holeKinds
 
 	kindMask holeKind = 7
@@ -24,10 +26,13 @@ const (
 	repeated holeKind = 8
 )
 
+// FirstSeenMark begins a stored form whose next bytes are an [atp.Micros].
+const FirstSeenMark = 0x83
+
 const cidBytes, didBytes = 32, 15
 
 var (
-	holeChars = [holeKinds]int{holeCID: 52, holeDID: 24, holeTID: 13, holeDate: len(dateZeros)}
+	holeChars = [holeKinds]int{holeCID: 52, holeDID: 24, holeTID: 13, holeDate: len(dateZeros), holeFirstSeen: atp.MicrosBytes}
 	// holeStarts is what each follows. For a date that is CBOR's head of a text of its length. A TID ends a URI.
 	holeStarts = [holeKinds][]byte{holeCID: []byte("bafyrei"), holeDID: []byte("did:plc:"), holeDate: {0x78, 24}}
 )
@@ -35,7 +40,7 @@ var (
 type hole struct {
 	kind   holeKind
 	at     int
-	number uint64             // a TID, or a date in milliseconds
+	number uint64             // a TID, a date in milliseconds, or the microseconds at which it was first seen
 	bits   [cidBytes + 8]byte // of a CID or a DID, with the room that appendBits needs
 }
 
@@ -48,6 +53,9 @@ func findHoles(holes []hole, record []byte) []hole {
 			holes = append(holes, h)
 		}
 		return ok
+	}
+	if len(record) > 0 && record[0] == FirstSeenMark {
+		try(holeFirstSeen, record[1:])
 	}
 	for kind, start := range holeStarts {
 		for rest, found := record, start != nil; found; {
@@ -90,6 +98,8 @@ func (h *hole) parse(text []byte) (ok bool) {
 		h.number, ok = tidAtEnd(text)
 	case holeDate:
 		h.number, ok = parseDate(text)
+	case holeFirstSeen:
+		h.number, ok = uint64(atp.MicrosFrom(text)), true
 	}
 	return ok
 }
@@ -102,39 +112,41 @@ func appendCID(dst, bits []byte) []byte {
 // dateZeros is the form in which JavaScript writes a date. Package time takes several times as long for it as these functions.
 const dateZeros = "0000-00-00T00:00:00.000Z"
 
-func parseDate(text []byte) (millis uint64, ok bool) {
-	var n [7]int
-	field := 0
-	for i, c := range text {
-		switch digit := c - '0'; {
-		case dateZeros[i] == '0' && digit <= 9:
-			n[field] = 10*n[field] + int(digit)
-		case dateZeros[i] == c:
-			field++
-		default:
-			return 0, false
+// dateWords is dateZeros in three words, and dateDigits has the low four bits of each digit there.
+var dateWords, dateDigits = func() (words, digits [3]uint64) {
+	for i, c := range []byte(dateZeros) {
+		if words[i/8] |= uint64(c) << (i % 8 * 8); c == '0' {
+			digits[i/8] |= 15 << (i % 8 * 8)
 		}
 	}
-	t := time.Date(n[0], time.Month(n[1]), n[2], n[3], n[4], n[5], n[6]*1e6, time.UTC)
-	return uint64(t.UnixMilli()), n[1] >= 1 && n[1] <= 12 && n[2] >= 1 && n[3] < 24 && n[4] < 60 && n[5] < 60 && (n[2] <= 28 || t.Day() == n[2])
+	return words, digits
+}()
+
+func parseDate(text []byte) (millis uint64, ok bool) {
+	const ones = 0x0101010101010101
+	var wrong uint64
+	for i, zeros := range dateWords {
+		// A digit differs from its zero by less than ten, and any other character not at all.
+		differ := binary.LittleEndian.Uint64(text[8*i:]) ^ zeros
+		wrong |= differ&^dateDigits[i] | (differ+6*ones)&(0x10*ones)
+	}
+	two := func(at int) int { return 10*int(text[at]&15) + int(text[at+1]&15) }
+	month, day, hour, minute, second := two(5), two(8), two(11), two(14), two(17)
+	if wrong != 0 || month < 1 || month > 12 || day < 1 || hour >= 24 || minute >= 60 || second >= 60 {
+		return 0, false
+	}
+	t := time.Date(100*two(0)+two(2), time.Month(month), day, hour, minute, second, (10*two(20)+int(text[22]&15))*1e6, time.UTC)
+	return uint64(t.UnixMilli()), day <= 28 || t.Day() == day
 }
 
 func appendDate(dst []byte, millis int64) []byte {
-	t := time.UnixMilli(millis).UTC()
-	year, month, day := t.Date()
-	hour, minute, second := t.Clock()
-	milli := t.Nanosecond() / 1e6
-	dst = append(dst, dateZeros...)
-	text := dst[len(dst)-len(dateZeros):]
-	put := func(at, pair int) { text[at], text[at+1] = '0'+byte(pair)/10, '0'+byte(pair)%10 }
-	put(0, year/100)
-	put(2, year%100)
-	put(5, int(month))
-	put(8, day)
-	put(11, hour)
-	put(14, minute)
-	put(17, second)
-	put(20, milli/10)
-	put(21, milli%100)
-	return dst
+	const dayMillis = 24 * 60 * 60 * 1000
+	year, month, day := time.UnixMilli(millis).UTC().Date()
+	rest := uint32((millis%dayMillis + dayMillis) % dayMillis)
+	second, milli := rest/1000, rest%1000
+	// Each is two digits, the first in the low byte.
+	two := func(n uint32) uint64 { return uint64(n/10 | n%10<<8) }
+	dst = binary.LittleEndian.AppendUint64(dst, dateWords[0]+two(uint32(year)/100)+two(uint32(year)%100)<<16+two(uint32(month))<<40)
+	dst = binary.LittleEndian.AppendUint64(dst, dateWords[1]+two(uint32(day))+two(second/3600)<<24+two(second/60%60)<<48)
+	return binary.LittleEndian.AppendUint64(dst, dateWords[2]+two(second%60)<<8+two(milli/10)<<32+uint64(milli%10)<<48)
 }

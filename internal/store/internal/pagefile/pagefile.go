@@ -58,6 +58,7 @@ type File struct {
 	f      vfs.File
 	path   string
 	id     uint64
+	size   int64
 	root   *node
 	cache  *Cache
 	cached atomic.Bool // some of its nodes have been
@@ -69,19 +70,48 @@ func Open(fs vfs.FS, path string, id uint64, size int64, cache *Cache) (*File, e
 	if err != nil {
 		return nil, err
 	}
-	f := &File{f: opened, path: path, id: id, cache: cache}
-	footer, err := f.readPiece(place{size - footerBytes, footerBytes})
-	if err == nil {
-		f.root, err = f.readNode(placeIn(footer))
-	}
-	if err == nil {
-		f.Note, err = f.readPiece(placeIn(footer[12:]))
-	}
-	if err != nil {
+	f := &File{f: opened, path: path, id: id, size: size, cache: cache}
+	if f.root, f.Note, err = f.readEnd(); err != nil {
 		opened.Close()
 		return nil, err
 	}
 	return f, nil
+}
+
+func (f *File) readEnd() (root *node, note []byte, err error) {
+	footer, err := f.readPiece(place{f.size - footerBytes, footerBytes})
+	if err == nil {
+		root, err = f.readNode(placeIn(footer))
+	}
+	if err == nil {
+		note, err = f.readPiece(placeIn(footer[12:]))
+	}
+	return root, note, err
+}
+
+// Check reads the whole file anew, and tests its checksums. It asks goOn at the pages of each node, and may so end early.
+func (f *File) Check(goOn func() bool) error {
+	root, _, err := f.readEnd()
+	if err == nil {
+		_, err = f.checkBelow(root, new(Buffer), goOn)
+	}
+	return err
+}
+
+func (f *File) checkBelow(n *node, buf *Buffer, goOn func() bool) (whole bool, _ error) {
+	if n.children == nil {
+		return goOn(), f.readPages(n, 0, n.count-1, buf)
+	}
+	for i := range n.count {
+		child, err := f.readNode(n.place(i))
+		if err == nil {
+			whole, err = f.checkBelow(child, buf, goOn)
+		}
+		if err != nil || !whole {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // Close must follow all reads.
@@ -208,27 +238,37 @@ func (f *File) Read(r Range, ahead int, buf *Buffer, fn func(page []byte)) (rest
 			break
 		}
 	}
-	all := place{n.place(min(first, last)).offset, size}
-	piece := func(i int) []byte { return buf.Bytes[n.place(i).offset-all.offset:][:n.place(i).size] }
-	if buf.file != f.id || buf.at != all {
-		*buf = Buffer{Bytes: slices.Grow(buf.Bytes[:0], size)[:size]}
-		err = f.readAt(buf.Bytes, all.offset)
-		for i := first; i != last+step && err == nil; i += step {
-			_, err = f.check(piece(i), n.place(i).offset)
-		}
-		if err != nil {
-			return nil, err
-		}
-		buf.file, buf.at = f.id, all
+	if err := f.readPages(n, min(first, last), max(first, last), buf); err != nil {
+		return nil, err
 	}
 	for i := first; i != last+step; i += step {
-		page := piece(i)
+		page := buf.piece(n.place(i))
 		fn(slices.Clip(page[:len(page)-sumBytes]))
 	}
 	if rest == nil || !r.Splits(rest) {
 		return nil, nil
 	}
 	return rest, nil
+}
+
+func (buf *Buffer) piece(at place) []byte { return buf.Bytes[at.offset-buf.at.offset:][:at.size] }
+
+// readPages fills buf with a node's pages from one to another.
+func (f *File) readPages(n *node, first, last int, buf *Buffer) error {
+	from, to := n.place(first), n.place(last)
+	all := place{from.offset, int(to.offset-from.offset) + to.size}
+	if buf.file == f.id && buf.at == all {
+		return nil
+	}
+	*buf = Buffer{Bytes: slices.Grow(buf.Bytes[:0], all.size)[:all.size], at: all}
+	err := f.readAt(buf.Bytes, all.offset)
+	for i := first; i <= last && err == nil; i++ {
+		_, err = f.check(buf.piece(n.place(i)), n.place(i).offset)
+	}
+	if err == nil {
+		buf.file = f.id
+	}
+	return err
 }
 
 func (f *File) child(parent *node, i int) (*node, error) {

@@ -78,6 +78,7 @@ func TestDamageToAnyByteIsNoticed(t *testing.T) {
 		f, err := Open(fs, "damaged", id, size, NewCache(0))
 		if err == nil {
 			_, err = readAll(f, Range{}, 0)
+			require.Equal(t, err, f.Check(func() bool { return true }))
 		}
 		return err
 	}
