@@ -15,13 +15,15 @@ const (
 	PacksInColumns = 5
 	// Sixth adds the rows and calls that keep orders, recoveries and takedowns safe.
 	Sixth = 6
-	// Seventh is the version that the next release brings.
+	// Seventh adds seals, stored handle checks, marks and refused records.
 	Seventh = 7
+	// Eighth is the version that the next release brings.
+	Eighth = 8
 )
 
 // Oldest and Newest bound this program's range. Oldest must not pass the last release's Newest.
 // Data of an earlier version is raised to Oldest by a restore, or by a start after all nodes were stopped.
-const Oldest, Newest = Sixth, Seventh
+const Oldest, Newest = Sixth, Eighth
 
 // Range is the versions at which a node can work.
 type Range struct {
