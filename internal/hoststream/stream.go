@@ -58,6 +58,7 @@ type stream struct {
 	// These belong to run.
 	endpoint *firehose.Endpoint
 	read     firehose.Place // the last frame, or only the date to seek
+	owed     atp.Seq        // the cursor whose next frames are due: the last frame's, or else the last search's
 	patience time.Duration
 	sweeps   rate.Sometimes
 
@@ -86,7 +87,7 @@ func newStream(s *Service, c candidate, from Saved) *stream {
 	st := &stream{
 		Service: s, host: c.name, owner: c.owner, size: c.size, began: now, lostAt: date, neededAt: now, evenAt: now,
 		allowance: newAllowance(c.size), endpoint: firehose.HostEndpoint(c.name, s.Hosts.OpenStream, s.large),
-		read: firehose.Place{Seq: from.Seq, Time: date}, patience: firehose.Patience, sweeps: rate.Sometimes{Interval: steadyAfter},
+		read: firehose.Place{Seq: from.Seq, Time: date}, owed: from.Seq, patience: firehose.Patience, sweeps: rate.Sometimes{Interval: steadyAfter},
 		state: state{Saved: from, listening: !c.sure, replaying: c.sure, newsAt: now}, replayBegan: now,
 	}
 	if st.sure.Store(c.sure); from.HadGap {
@@ -186,10 +187,15 @@ func (st *stream) seek(ctx context.Context) (after atp.Seq, err error) {
 	}
 	st.update(func(s *state) { s.listening, s.replaying = false, s.replaying || s.listening })
 	after, whole, err := st.endpoint.Seek(ctx, st.read.Time, head, st.patience)
-	if err == nil && !whole {
+	if err != nil {
+		return 0, err
+	}
+	// A host's dates can go back, so they do not excuse a step over frames that are known to be due.
+	if !whole || st.owed != 0 && after > st.owed {
 		st.sweep(ctx)
 	}
-	return after, err
+	st.owed = after
+	return after, nil
 }
 
 // checkFirst judges a connection by its first frame after the cursor.
@@ -198,7 +204,7 @@ func (st *stream) checkFirst(h *verify.Header, resuming bool) error {
 	case resuming && (h.Seq != st.read.Seq || date.UnixMilli() != st.read.Time.UnixMilli()):
 		return errMisplaced
 	case !resuming && !date.IsZero() && st.read.Time.Sub(date) > misplacedBy && st.patience < maxPatience:
-		st.patience *= 4
+		st.patience, st.owed = 4*st.patience, 0
 		return errMisplaced
 	}
 	return nil
@@ -244,7 +250,7 @@ func (st *stream) frame(ctx context.Context, h *verify.Header, data []byte) erro
 	if err := st.admit(ctx, p, len(data)); err != nil {
 		return err
 	}
-	p.Data, st.read = bytes.Clone(data), p.place
+	p.Data, st.read, st.owed = bytes.Clone(data), p.place, h.Seq
 	st.update(func(s *state) {
 		p.Replayed, s.replaying = s.replaying, s.replaying && !current
 		if time.Since(st.gapAt) < gapLasts {
