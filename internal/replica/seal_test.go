@@ -80,6 +80,27 @@ func TestOnlyTheDiskThatARunLeftMatchesItsSeal(t *testing.T) {
 	}
 }
 
+func TestANodeThatTakesPartCanVouchAtOnce(t *testing.T) {
+	for offset := range 10 {
+		synctest.Test(t, func(t *testing.T) {
+			net, a, b, _ := sealedTrio(t)
+			a.awaitSealNaming(b)
+			time.Sleep(time.Duration(offset) * testTick / 10) // The two tick at different times.
+			for range 3 {
+				crash(killed, b)
+				b.start()
+				deadline := time.Now().Add(patience)
+				for _, granted := b.up().claim(); !granted; _, granted = b.up().claim() {
+					require.True(t, time.Now().Before(deadline), "nobody vouches for it")
+					time.Sleep(testTick / 100)
+				}
+				a, b = b, a
+			}
+			net.set(0, "a", []byte("new"), a, b)
+		})
+	}
+}
+
 func TestASealThatGoesBackWithItsMachineWorksOnlyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		net, a, b, c := sealedTrio(t)

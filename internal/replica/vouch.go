@@ -85,7 +85,7 @@ func (h *Host) introduce() {
 		s.mu.Unlock()
 		return
 	}
-	peers, past := live, encode(s.Past)
+	peers, past := live, s.Past
 	giveUp := s.claims() && s.needlessAt != 0 && h.now()-s.needlessAt >= silentTicks
 	if s.claims() {
 		peers = union(live, s.Named)
@@ -97,11 +97,15 @@ func (h *Host) introduce() {
 	s.mu.Unlock()
 
 	for _, node := range peers {
-		h.send(0, &pb.Message{Type: msgIntroduce.Enum(), To: &node, Context: past})
+		h.introduceTo(node, past)
 	}
 	if giveUp {
 		h.giveUpClaim(false)
 	}
+}
+
+func (h *Host) introduceTo(node uint64, past []uint64) {
+	h.send(0, &pb.Message{Type: msgIntroduce.Enum(), To: &node, Context: encode(past)})
 }
 
 // judge answers the introduction of a peer's pinned run.
@@ -122,6 +126,9 @@ func (h *Host) judge(m *pb.Message, run Incarnation) {
 		s.Met = maps.Collect(maps.All(s.Met))
 		s.Met[node] = now
 		h.saveSeal()
+		if s.writes { // Ahead of the verdict, so that the peer can vouch for this run by the time that it takes part.
+			h.introduceTo(node, s.Past)
+		}
 	}
 	if len(past) == 0 {
 		s.met = maps.Collect(maps.All(s.met))
@@ -150,6 +157,9 @@ func (h *Host) hearVerdict(m *pb.Message, from Incarnation) (failed, rival bool)
 	}
 	s.Past, s.Named, s.answered, s.vouched = nil, slices.Sorted(maps.Keys(s.verdicts)), nil, true
 	h.saveSeal()
+	for _, node := range s.Named { // A peer can vouch only for a run that it has met with no claim open.
+		h.introduceTo(node, nil)
+	}
 	for _, g := range h.allGroups() {
 		g.wake.Raise()
 	}
