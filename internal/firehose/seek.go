@@ -115,6 +115,7 @@ type search struct {
 	low, high Place
 	rate      float64 // of seq a second, between the last two places seen
 	seen      Place
+	refused   bool    // low follows a cursor from before the server's window
 	step      atp.Seq // the last one taken beyond a bound
 }
 
@@ -122,21 +123,24 @@ func seek(date time.Time, head Place, take func(cursor atp.Seq) (sample, error))
 	if head.Seq != 0 && head.Time.Before(date) {
 		return head.Seq - 1, false, nil // The server's clock is behind, so its dates tell nothing.
 	}
-	s, refused := search{date: date, high: head, seen: head}, false
+	s := search{date: date, high: head, seen: head}
 	for round := range maxSamples {
 		cursor, last := s.guess(round)
-		if last && refused {
-			return s.high.Seq, false, nil
+		if s.refused && s.low.Seq >= s.high.Seq {
+			if _, err := take(s.high.Seq); err != nil { // The window moves on, and the reader needs a start on it.
+				return min(s.high.Seq+sampleFrames, max(head.Seq, s.high.Seq)), false, nil
+			}
+			break
 		}
 		got, err := take(cursor)
 		old, leading := got.before(date)
 		switch count := len(got.frames); {
 		case err != nil && RefusesCursor(err) && s.high.Seq != 0 && s.low.Time.IsZero():
-			s.low.Seq, refused = cursor+1, true // It is from before the window.
+			s.low.Seq, s.refused = cursor+1, true
 		case err != nil:
 			return 0, false, err
 		case !got.short && 4*old > 3*count && !last:
-			if s.low, refused = s.see(got), false; date.Sub(s.low.Time) <= nearEnough {
+			if s.low, s.refused = s.see(got), false; date.Sub(s.low.Time) <= nearEnough {
 				return s.low.Seq, true, nil
 			}
 		case leading > 0 && (got.short || last || leading > 2 || 4*old > count):
@@ -149,7 +153,7 @@ func seek(date time.Time, head Place, take func(cursor atp.Seq) (sample, error))
 			s.high = Place{cursor, s.see(got).Time}
 		}
 	}
-	if refused {
+	if s.refused {
 		return s.high.Seq, false, nil
 	}
 	return s.low.Seq, !s.low.Time.IsZero(), nil
@@ -177,7 +181,7 @@ func (s *search) guess(round int) (cursor atp.Seq, last bool) {
 		return 0, false
 	case high.Seq == 0:
 		return min(low.Seq+s.stride(s.date.Sub(low.Time)), verify.MaxSeq), false
-	case width <= sampleFrames:
+	case width <= sampleFrames && !s.refused: // A refusal shows no frames, so the window's start takes halving to the end.
 		return low.Seq, true
 	case low.Seq == 0:
 		return max(high.Seq-s.stride(s.seen.Time.Sub(s.date)), 0), false
@@ -198,18 +202,24 @@ func (s *search) stride(distance time.Duration) atp.Seq {
 // A search of a relay takes at most seekLimit. Dates are rounded down to a multiple of seekGrain, so that a node's shards share one.
 const seekLimit, seekGrain = 15 * time.Second, 5 * time.Second
 
-// Seek returns a cursor for Subscribe that covers the relay's frames from a date on, as far as it has them.
-func (r *Router) Seek(ctx context.Context, date time.Time) (atp.Seq, error) {
+// Found is a cursor for Subscribe. Unless it is Whole, frames of the date that was sought may lie before it.
+type Found struct {
+	After atp.Seq
+	Whole bool
+}
+
+// Seek finds the relay's frames from a date on, as far as it has them.
+func (r *Router) Seek(ctx context.Context, date time.Time) (Found, error) {
 	date = date.Add(-nearEnough).Truncate(seekGrain)
 	select {
 	case found := <-r.searches.DoChan(date.String(), func() (any, error) { return r.seek(date) }):
-		return found.Val.(atp.Seq), found.Err
+		return found.Val.(Found), found.Err
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return Found{}, ctx.Err()
 	}
 }
 
-func (r *Router) seek(date time.Time) (after atp.Seq, err error) {
+func (r *Router) seek(date time.Time) (found Found, err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, seekLimit)
 	defer cancel()
 	r.searching.Lock() // A relay may limit each client's connections.
@@ -217,8 +227,13 @@ func (r *Router) seek(date time.Time) (after atp.Seq, err error) {
 	var openedAt time.Time
 	e := r.endpoint()
 	head, err := e.Head(ctx, func() { openedAt = time.Now() }, func() bool { return time.Since(openedAt) >= Patience })
-	if err == nil {
-		after, _, err = e.Seek(ctx, date, head, 2*Patience)
+	if err != nil {
+		return found, err
 	}
-	return max(after, origin), err
+	if head.Seq != 0 && head.Time.Before(date) {
+		head.Time = date // A relay's frames bear many hosts' dates, so one old frame says nothing of those before it.
+	}
+	found.After, found.Whole, err = e.Seek(ctx, date, head, 2*Patience)
+	found.After = max(found.After, origin)
+	return found, err
 }

@@ -80,9 +80,35 @@ func TestSeekFindsADateInFewSamples(t *testing.T) {
 			after, whole, err := seek(dawn.Add(-time.Hour), head, w.take)
 			require.NoError(t, err, name)
 			require.False(t, whole, name)
-			require.LessOrEqual(t, w.after(after), map[bool]int{true: sampleFrames}[w.refuses], name)
+			require.LessOrEqual(t, w.after(after), 0, name)
 		}
 	}
+}
+
+func TestSeekSkipsNothingNearTheStartOfAWindowThatRefusesOlderCursors(t *testing.T) {
+	for _, count := range []int{1, 11, 50, 200, 5000, 1_000_000} {
+		w := window{count: count, refuses: true, place: func(i int) Place { return Place{atp.Seq(1001 + i), dawn.Add(time.Duration(i) * time.Second)} }}
+		for want := range min(count, 3*sampleFrames) {
+			after, whole, err := seek(w.place(want).Time, w.place(count-1), w.take)
+			require.NoError(t, err)
+			require.LessOrEqual(t, w.after(after), want, "frames were skipped in a window of %d", count)
+			require.GreaterOrEqual(t, after, w.place(0).Seq-1, "the server refuses it")
+			require.True(t, whole || want < 3, "frame %d of %d", want, count)
+		}
+	}
+}
+
+func TestSeekStaysAheadOfAWindowThatMovesOn(t *testing.T) {
+	w := window{count: 5000, refuses: true}
+	w.place = func(i int) Place {
+		return Place{atp.Seq(1001 + w.samples + i), dawn.Add(time.Duration(w.samples+i) * time.Second)}
+	}
+	after, whole, err := seek(dawn.Add(-time.Hour), w.place(w.count-1), w.take)
+	require.NoError(t, err)
+	require.False(t, whole)
+	_, err = w.take(after)
+	require.NoError(t, err)
+	require.LessOrEqual(t, w.after(after), sampleFrames)
 }
 
 func TestSeekIsNotMisledByAFewWrongClocks(t *testing.T) {

@@ -132,7 +132,7 @@ type Source struct {
 	Origin    string
 	IsHost    bool // by the operator's word
 	Subscribe func(shard int, after atp.Seq, mark firehose.Mark) Tail
-	Seek      func(context.Context, time.Time) (atp.Seq, error)
+	Seek      func(context.Context, time.Time) (firehose.Found, error)
 }
 
 // Tail is one shard's events from a source. See firehose.Tail.

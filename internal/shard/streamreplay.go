@@ -29,8 +29,12 @@ const (
 
 // dateOf returns the date that a frame claims, but none in the future.
 func (l *Leader) dateOf(f firehose.Frame) actor.Time {
+	return min(claimedDate(f), actor.At(l.env.Wall.Now()))
+}
+
+func claimedDate(f firehose.Frame) actor.Time {
 	h, _ := verify.Peek(f.Data) // An unreadable frame has no date.
-	return max(0, min(actor.At(h.Time()), actor.At(l.env.Wall.Now())))
+	return max(0, actor.At(h.Time()))
 }
 
 // StreamedTo returns the date that the shard's streams have reached, or zero.
@@ -52,19 +56,19 @@ func (s *stream) firstCursor() atp.Seq {
 		}
 	})
 	s.date.Store(date)
-	return s.seek(date)
+	return s.seek(date).After
 }
 
-func (s *stream) seek(date actor.Time) atp.Seq {
+func (s *stream) seek(date actor.Time) firehose.Found {
 	if date == 0 {
-		return 0
+		return firehose.Found{}
 	}
-	after, err := s.source.Seek(s.l.ctx, date.Std())
+	found, err := s.source.Seek(s.l.ctx, date.Std())
 	if err != nil {
 		s.l.logger.Debug("cannot find a date in a stream", "stream", s.source.Origin, "err", err)
-		return 0
+		return firehose.Found{}
 	}
-	return after
+	return found
 }
 
 // afterLoss takes the first frame that follows a loss. rewound says that the source is replaying its
@@ -73,8 +77,10 @@ func (s *stream) afterLoss(first firehose.Frame, rewound bool) atp.Seq {
 	l, had, date := s.l, s.date.Load(), s.l.dateOf(first)
 	switch {
 	case had == 0:
-	case rewound && date.Add(longReplay) < had:
-		return s.seek(had)
+	case rewound && claimedDate(first).Add(longReplay) < had: // A slow clock here must not make new frames seem old.
+		if found := s.seek(had); found.Whole {
+			return found.After
+		}
 	case had.Add(leastHole) < date:
 		s.awaitOthers(date)
 		l.log.Note(func(h *store.Header) {
