@@ -94,7 +94,7 @@ func (n *Node) watchWork() {
 				movedAt, lagging = time.Now(), lagging || l.OwnDelay() > lateAge
 			}
 		}
-		if now := n.env.Stats.Commits.Load(); now != commits { // Many events may have come at the same moment.
+		if now := n.env.Stats.Tried.Load(); now != commits { // Many events may have come at the same moment.
 			commits, movedAt = now, time.Now()
 		}
 		age := fitness.Median(ages)

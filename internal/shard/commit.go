@@ -19,6 +19,7 @@ func (r *repo) commit(v actor.Verdict, arrived time.Time) error {
 	} else if err := r.await(r.barrier); err != nil {
 		return err
 	}
+	defer r.l.env.Stats.Tried.Add(1)
 	ops := slices.Clone(v.Ops) // The event outlives its turn.
 	r.needID()
 	c := change.Describe(app.Commit, r.DID, &r.State)

@@ -18,6 +18,8 @@ type Stats struct {
 	resync.Fetches
 	Rejected, Buffered    atomic.Int64
 	Lookups, Parks, Folds atomic.Int64
+	// Tried counts the commits that have been through the apps, also those whose lead ended meanwhile.
+	Tried atomic.Int64
 }
 
 // awakeClock stands still while no leader runs, as in a paused process. A stream that was not read has not been quiet.
