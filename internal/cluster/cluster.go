@@ -74,6 +74,7 @@ type Cluster struct {
 	restartCheck restartCheck
 	savedVersion atomic.Int64                // the Format of the node's file on the disk
 	imported     sync.Map                    // of the shards that this node's restore has loaded
+	withheld     sync.Map                    // shards that this node answers no read of; see Withhold
 	claim        atomic.Pointer[foreignCall] // a cluster that expects one of its members at this address
 
 	viewMu   sync.Mutex // orders changes of view
