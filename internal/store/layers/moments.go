@@ -44,7 +44,7 @@ type Moments struct {
 
 // NewMoments returns those of a store and its index, which may be nil. Their totals take about so many bytes at most.
 func NewMoments(db *pebble.DB, index *Index, totalsBytes int64) *Moments {
-	return &Moments{db: db, index: index, totals: &totals{most: totalsBytes}, current: new(Moment)}
+	return &Moments{db: db, index: index, totals: newTotals(totalsBytes), current: new(Moment)}
 }
 
 // Moment is a snapshot that readers share. Use it as a View's Reader, and call Release and never Close.

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
@@ -17,6 +18,8 @@ const (
 	mostBulkFilter = 32 << 10
 	// totalBytes is what a total takes beside its name and lists.
 	totalBytes = 200
+	// slotBytes is the part of that which a map keeps when the total leaves it. listBytes is the same for a list of apps.
+	slotBytes, listBytes = 40, 96
 )
 
 // totals keeps, by name, the shards' shares of the counters that have lately been read. A counter lies in the shards of
@@ -29,16 +32,57 @@ type totals struct {
 
 	mu         sync.Mutex
 	number     uint64 // of the latest moment
-	young, old map[uint64]*total
-	bytes      int64
+	young, old *generation
 	bulk       []*bulkWrite // oldest first; only appended to and cut
 	bulkFrom   uint64       // all that came after this moment are there
-	apps       []uint32     // the last that a reader gave, to share its memory
+}
+
+// generation is charged for all that its totals keep in memory.
+type generation struct {
+	totals map[uint64]*total
+	bytes  int64
+	// Most totals have one of a few lists of apps, so each is kept once.
+	lists map[string][]uint32
+	last  []uint32
+}
+
+func newGeneration() *generation {
+	return &generation{totals: map[uint64]*total{}, lists: map[string][]uint32{}}
+}
+
+func (g *generation) share(apps []uint32) []uint32 {
+	if len(apps) == 0 {
+		return nil
+	} else if !slices.Equal(apps, g.last) {
+		key := unsafe.Slice((*byte)(unsafe.Pointer(&apps[0])), 4*len(apps))
+		if g.last = g.lists[string(key)]; g.last == nil {
+			g.last = slices.Clone(apps)
+			g.lists[unsafe.String((*byte)(unsafe.Pointer(&g.last[0])), len(key))] = g.last
+			g.bytes += listBytes + 4*int64(cap(g.last))
+		}
+	}
+	return g.last
 }
 
 type total struct {
-	name string
+	name    string
+	in      *generation // nil once another has taken its place
+	charged int64
 	tallied
+}
+
+// charge follows each change of a total.
+func (t *total) charge() {
+	if t.in != nil {
+		size := int64(totalBytes + len(t.name) + 16*(cap(t.shares)+cap(t.changes)))
+		t.in.bytes, t.charged = t.in.bytes+size-t.charged, size
+	}
+}
+
+func (t *total) leave(hash uint64) {
+	delete(t.in.totals, hash)
+	t.in.bytes -= t.charged - slotBytes
+	t.in, t.charged = nil, 0
 }
 
 // tallied is what one moment showed of a counter. Its slices are replaced, never changed.
@@ -67,20 +111,25 @@ type bulkWrite struct {
 	filter atomic.Pointer[summary]
 }
 
+func newTotals(most int64) *totals {
+	return &totals{most: most, young: newGeneration(), old: newGeneration()}
+}
+
 var anyCounter = new(summary)
 
 func (ts *totals) advance(number uint64, effects []*effect, afresh bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if ts.number = number; afresh {
-		ts.young, ts.old, ts.bytes, ts.bulk, ts.bulkFrom = map[uint64]*total{}, nil, 0, nil, number
+		ts.young, ts.old, ts.bulk, ts.bulkFrom = newGeneration(), newGeneration(), nil, number
 		return
 	}
 	for _, t := range effects {
 		c := change{t.shard, number}
 		for _, hash := range t.counters {
-			if found, _ := ts.findLocked(hash); found != nil && !slices.Contains(found.changes, c) {
+			if found := ts.findLocked(hash); found != nil && !slices.Contains(found.changes, c) {
 				found.changes = append(slices.DeleteFunc(slices.Clone(found.changes), func(old change) bool { return old.shard == c.shard }), c)
+				found.charge()
 			}
 		}
 		for _, stage := range t.stages {
@@ -94,36 +143,42 @@ func (ts *totals) advance(number uint64, effects []*effect, afresh bool) {
 	if extra := len(ts.bulk) - keptBulk; extra > 0 {
 		ts.bulkFrom, ts.bulk = ts.bulk[extra-1].at, ts.bulk[extra:]
 	}
+	ts.trimLocked()
 }
 
-func (ts *totals) findLocked(hash uint64) (found *total, young bool) {
-	if found = ts.young[hash]; found != nil {
-		return found, true
+func (ts *totals) trimLocked() {
+	if ts.young.bytes > ts.most/2 {
+		ts.old, ts.young = ts.young, newGeneration()
 	}
-	return ts.old[hash], false
+	if ts.young.bytes+ts.old.bytes > ts.most {
+		ts.old = newGeneration()
+	}
+}
+
+func (ts *totals) findLocked(hash uint64) *total {
+	if found := ts.young.totals[hash]; found != nil {
+		return found
+	}
+	return ts.old.totals[hash]
 }
 
 // useLocked returns a counter's total. One that is new knows no share, and hears of changes from now on.
 func (ts *totals) useLocked(name []byte) *total {
 	hash := counterHash(name)
-	t, young := ts.findLocked(hash)
-	if t == nil || t.name != string(name) || t.at < ts.bulkFrom {
-		t, young = &total{string(name), tallied{at: ts.number}}, false
+	t := ts.findLocked(hash)
+	usable := t != nil && t.name == string(name) && t.at >= ts.bulkFrom
+	if usable && t.in == ts.young {
+		return t
+	} else if t != nil {
+		t.leave(hash)
 	}
-	if !young {
-		if ts.bytes > ts.most/2 {
-			ts.old, ts.young, ts.bytes = ts.young, map[uint64]*total{}, 0
-		}
-		ts.young[hash], ts.bytes = t, ts.bytes+totalBytes+int64(len(name))+ts.sizeLocked(&t.tallied)
+	if !usable {
+		t = &total{name: string(name), tallied: tallied{at: ts.number}}
 	}
+	ts.young.totals[hash], t.in, t.apps = t, ts.young, ts.young.share(t.apps)
+	t.charge()
+	ts.trimLocked()
 	return t
-}
-
-func (ts *totals) sizeLocked(t *tallied) int64 {
-	if len(t.apps) > 0 && &t.apps[0] == &ts.apps[0] {
-		return int64(16 * cap(t.shares))
-	}
-	return int64(16*cap(t.shares) + 4*len(t.apps))
 }
 
 // mayChange needs a stage's filter, and does without if the stage has been merged by the time that a reader looks.
@@ -166,15 +221,12 @@ type addend struct {
 func (m *Moment) Count(apps []uint32, names [][]byte) *Count {
 	c, ts := &Count{moment: m, names: names, counters: make([]counted, len(names)), unknown: make([][]int32, len(apps)), found: make([][]addend, len(apps))}, m.of.totals
 	ts.mu.Lock()
-	if !slices.Equal(apps, ts.apps) {
-		ts.apps = slices.Clone(apps)
-	}
+	c.apps = ts.young.share(apps)
 	for i, name := range names {
 		t := ts.useLocked(name)
 		c.counters[i] = counted{name: name, total: t, known: t.tallied}
 	}
 	bulk := ts.bulk
-	c.apps = ts.apps
 	ts.mu.Unlock()
 
 	order := inOrderOfNames(names)
@@ -295,12 +347,11 @@ func (c *Count) keep() {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	for i := range c.counters {
-		if counter := &c.counters[i]; counter.stale && counter.total.at <= now {
-			t := &counter.total.tallied
+		if counter, t := &c.counters[i], c.counters[i].total; counter.stale && t.at <= now && t.in != nil {
 			later := slices.DeleteFunc(slices.Clone(t.changes), func(c change) bool { return c.at <= now })
-			ts.bytes -= ts.sizeLocked(t)
-			*t = tallied{now, counter.known.apps, counter.known.shares, later}
-			ts.bytes += ts.sizeLocked(t)
+			t.tallied = tallied{now, t.in.share(counter.known.apps), counter.known.shares, later}
+			t.charge()
 		}
 	}
+	ts.trimLocked()
 }
