@@ -98,17 +98,21 @@ func (v View) recordRows(copyID uint64, lo, hi string, reverse bool) iter.Seq2[k
 		}
 		rd := reading{view: v}
 		defer rd.close() // Checked below, unless the caller has stopped.
-		next := overlay(
+		rd.yieldRows(overlay(
 			rd.chunks(v.Shard.Key(kv.TagPack).U64(copyID), s, DecodePack),
-			rd.records(copyID, s), reverse)
-		for r, ok := next(); ok && rd.err == nil; r, ok = next() {
-			if len(r.Value) > 0 && !yield(r, nil) {
-				return
-			}
+			rd.records(copyID, s), reverse), yield)
+	}
+}
+
+// yieldRows leaves out the rows of deleted records, and ends with the reading's error, if it has one.
+func (r *reading) yieldRows(next rowIter, yield func(kv.Row, error) bool) {
+	for row, ok := next(); ok && r.err == nil; row, ok = next() {
+		if len(row.Value) > 0 && !yield(row, nil) {
+			return
 		}
-		if err := rd.close(); err != nil {
-			yield(kv.Row{}, err)
-		}
+	}
+	if err := r.close(); err != nil {
+		yield(kv.Row{}, err)
 	}
 }
 

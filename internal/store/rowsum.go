@@ -49,7 +49,10 @@ func checkedRow(r kv.Row) ([]byte, error) {
 
 // records reads the rows on a copy's packs, as stored forms.
 func (r *reading) records(copyID uint64, s kv.Span) rowIter {
-	next := r.rows(r.view.Shard.Key(kv.TagRow).U64(copyID), s)
+	return r.checked(r.rows(r.view.Shard.Key(kv.TagRow).U64(copyID), s))
+}
+
+func (r *reading) checked(next rowIter) rowIter {
 	return func() (kv.Row, bool) {
 		row, ok := next()
 		if ok {
