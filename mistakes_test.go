@@ -3,15 +3,20 @@ package atmirror_test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/fstest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -20,21 +25,70 @@ import (
 	"github.com/larkfeed/atmirror/sim"
 )
 
-// Someone will give their home or their project as the data directory.
-func TestAUsersOwnFilesAreLeftAlone(t *testing.T) {
-	for file, refusal := range map[string]string{"tmp/thesis.txt": "", "data/.keep": "", "data/2024.log": "a directory of its own"} {
-		dir := t.TempDir()
+func startIn(t *testing.T, dir string) error {
+	engine, err := atmirror.Start(t.Context(), atmirror.Config{
+		Dir: dir, Shards: 1, Listen: "127.0.0.1:0", Relays: []string{"http://127.0.0.1:1"}, PLC: "http://127.0.0.1:1", Logger: slog.New(slog.DiscardHandler),
+	})
+	if err == nil {
+		require.NoError(t, engine.Close())
+	}
+	return err
+}
+
+func putFiles(t *testing.T, dir string, files ...string) {
+	for _, file := range files {
 		require.NoError(t, os.CopyFS(dir, fstest.MapFS{file: {Data: []byte("mine")}}))
-		engine, err := atmirror.Start(t.Context(), atmirror.Config{
-			Dir: dir, Shards: 1, Listen: "127.0.0.1:0", Relays: []string{"http://127.0.0.1:1"}, PLC: "http://127.0.0.1:1", Logger: slog.New(slog.DiscardHandler),
-		})
-		if refusal != "" {
-			require.ErrorContains(t, err, refusal)
-		} else {
-			require.NoError(t, err)
-			require.NoError(t, engine.Close())
-		}
-		require.FileExists(t, filepath.Join(dir, file))
+	}
+}
+
+func contentsOf(t *testing.T, dir string) map[string]string {
+	found := map[string]string{}
+	require.NoError(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, _ fs.DirEntry, err error) error {
+		text, _ := os.ReadFile(filepath.Join(dir, path))
+		found[path] = string(text)
+		return err
+	}))
+	return found
+}
+
+// Someone will give their home or their project as the data directory.
+func TestADirectoryWithAUsersOwnFilesIsRefusedUnchanged(t *testing.T) {
+	for _, files := range []string{
+		"data/2024.log", "data/202401.log", "data/LOCK data/2024.log", "data/CURRENT data/LOCK data/MANIFEST-000002 data/000003.log",
+		"index/products/segment-1.json", "index/index.html", "raft/1.sum", "raft/raft.db", "cluster.json", "trusted.json",
+	} {
+		dir := t.TempDir()
+		putFiles(t, dir, strings.Fields(files)...)
+		before := contentsOf(t, dir)
+		require.ErrorContains(t, startIn(t, dir), "a directory of its own", files)
+		require.ErrorContains(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir}, strings.NewReader("")), "a directory of its own", files)
+		require.Equal(t, before, contentsOf(t, dir))
+	}
+}
+
+func TestAnotherProgramsPebbleStoreIsRefusedUnchanged(t *testing.T) {
+	dir := t.TempDir()
+	db, err := pebble.Open(filepath.Join(dir, "data"), &pebble.Options{})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(db.Set([]byte("mine"), nil, pebble.Sync), db.Close()))
+	before := contentsOf(t, dir)
+	require.ErrorContains(t, startIn(t, dir), "merger name")
+	require.Equal(t, before, contentsOf(t, dir))
+}
+
+func TestAUsersOwnFilesAreLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	first := []string{"tmp/thesis.txt", "data/.keep", "index/lost+found/1"}
+	later := []string{"index/products/segment-1.json", "index/1.run", "raft/1.sum", "raft/2024.log", "raft/7.spare", "data/notes.txt"}
+	for _, files := range [][]string{first, later} {
+		putFiles(t, dir, files...)
+		require.NoError(t, startIn(t, dir))
+	}
+	putFiles(t, dir, "data/2024.log")
+	require.ErrorContains(t, startIn(t, dir), `"2024.log"`)
+	left := contentsOf(t, dir)
+	for _, file := range slices.Concat(first, later, []string{"data/2024.log"}) {
+		require.Equal(t, "mine", left[file], file)
 	}
 }
 

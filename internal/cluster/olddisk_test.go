@@ -133,9 +133,9 @@ func TestADrainedNodeDoesNotGiveUpItsDisk(t *testing.T) {
 		admin, n := s.Nodes[0], s.Nodes[2]
 		require.NoError(t, admin.Drain(s.Context(), n.Addr))
 		n.Stop()
-		require.ErrorContains(t, cluster.GiveUpDisk(s.Context(), cfg, "/data/store"), "it is being drained")
+		require.ErrorContains(t, cluster.GiveUpDisk(s.Context(), cfg), "it is being drained")
 		require.NoError(t, admin.Resume(s.Context(), n.Addr))
-		require.NoError(t, cluster.GiveUpDisk(s.Context(), cfg, "/data/store"))
+		require.NoError(t, cluster.GiveUpDisk(s.Context(), cfg))
 	})
 }
 

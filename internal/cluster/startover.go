@@ -5,13 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
+	"github.com/larkfeed/atmirror/internal/datadir"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -52,8 +52,8 @@ func (c *Cluster) serveSpare(ctx context.Context, h peer.Header, node NodeID) (s
 	return struct{}{}, nil
 }
 
-// GiveUpDisk empties the stopped node in cfg.Dir, whose data store is in storeDir, or says why it must not.
-func GiveUpDisk(ctx context.Context, cfg Config, storeDir string) error {
+// GiveUpDisk empties the stopped node in cfg.Dir, or says why it must not.
+func GiveUpDisk(ctx context.Context, cfg Config) error {
 	cfg.fillDefaults()
 	file, err := readNodeFile(cfg.FS, cfg.Dir)
 	fileDamaged := errors.Is(err, ErrDamagedFile) // The peers refuse a cluster or a node that is misnamed.
@@ -89,7 +89,7 @@ func GiveUpDisk(ctx context.Context, cfg Config, storeDir string) error {
 			if fileDamaged {
 				note.Peers = note.Peers[i : i+1] // Another may be no address at all.
 			}
-			return note.empty(cfg.FS, cfg.Dir, storeDir)
+			return note.empty(cfg.FS, cfg.Dir)
 		} else if ctx.Err() == nil || refusal == nil {
 			refusal = errs[0]
 		}
@@ -122,8 +122,8 @@ func FormerPeers(fsys vfs.FS, dir string) (peers []string, err error) {
 	return note.Peers, nil
 }
 
-func (note startOver) empty(fsys vfs.FS, dir, storeDir string) error {
-	lock, err := fsys.Lock(fsys.PathJoin(storeDir, lockFile))
+func (note startOver) empty(fsys vfs.FS, dir string) error {
+	lock, err := fsys.Lock(fsys.PathJoin(dir, datadir.Store.Name, lockFile))
 	if err != nil {
 		return fmt.Errorf("another node is using %s: %w", dir, err)
 	}
@@ -131,8 +131,8 @@ func (note startOver) empty(fsys vfs.FS, dir, storeDir string) error {
 	if err := replica.WriteJSON(fsys, dir, startOverFile, note); err != nil {
 		return err
 	}
-	for _, emptied := range []string{storeDir, fsys.PathJoin(dir, raftDir)} {
-		if err := emptyDir(fsys, emptied); err != nil {
+	for _, f := range []datadir.Folder{datadir.Store, datadir.Log} {
+		if err := emptyFolder(fsys, dir, f); err != nil {
 			return err
 		}
 	}
@@ -141,16 +141,16 @@ func (note startOver) empty(fsys vfs.FS, dir, storeDir string) error {
 
 const lockFile = "LOCK"
 
-// emptyDir keeps the directory itself, which may be a link or a mount point.
-func emptyDir(fsys vfs.FS, dir string) error {
-	names, err := fsys.List(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+// emptyFolder keeps the files of others, and the folder itself, which may be a link or a mount point.
+func emptyFolder(fsys vfs.FS, dir string, f datadir.Folder) error {
+	own, _, err := f.List(fsys, dir)
+	if len(own) == 0 {
+		return err
 	}
-	for _, name := range names {
-		if name != lockFile && name != "lost+found" {
-			err = errors.Join(err, fsys.RemoveAll(fsys.PathJoin(dir, name)))
+	for _, name := range own {
+		if name != lockFile {
+			err = errors.Join(err, fsys.RemoveAll(fsys.PathJoin(dir, f.Name, name)))
 		}
 	}
-	return errors.Join(err, replica.SyncDir(fsys, dir))
+	return errors.Join(err, replica.SyncDir(fsys, fsys.PathJoin(dir, f.Name)))
 }

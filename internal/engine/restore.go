@@ -8,9 +8,12 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
+	"github.com/larkfeed/atmirror/internal/datadir"
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
@@ -89,6 +92,9 @@ func (cfg *Config) beginRestore(ctx context.Context) (from *backup.Restoring, er
 // once every shard is in place. It contacts no relay, host or directory.
 func Restore(ctx context.Context, cfg Config) error {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	if err := datadir.Check(cmp.Or(cfg.FS, vfs.Default), cfg.Dir); err != nil {
+		return err
+	}
 	from, err := cfg.beginRestore(ctx)
 	if err != nil {
 		return err

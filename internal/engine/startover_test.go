@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/datadir"
 	"github.com/larkfeed/atmirror/internal/store"
 )
 
@@ -93,8 +94,12 @@ func TestAMemberHealsWhicheverFileIsDamaged(t *testing.T) {
 			victim := nodes[0] // Its --join names only itself.
 			victim.sound()
 			victim.awaitChecksums()
-			exports, bystander := victim.net.Stats().Exports, filepath.Join(victim.cfg.Dir, "raft", "bystander")
+			exports, bystander := victim.net.Stats().Exports, filepath.Join(victim.cfg.Dir, "raft", "snapshot-999-0.sst")
 			require.NoError(t, errors.Join(victim.node.Close(), os.WriteFile(bystander, nil, 0o600)))
+			folders := []datadir.Folder{datadir.Store, datadir.Log}
+			for _, f := range folders {
+				require.NoError(t, os.WriteFile(filepath.Join(victim.cfg.Dir, f.Name, "the user's"), nil, 0o600))
+			}
 			for _, file := range victim.dataFiles(tt.pattern) {
 				require.NoError(t, tt.spoil(file))
 			}
@@ -110,6 +115,11 @@ func TestAMemberHealsWhicheverFileIsDamaged(t *testing.T) {
 			require.NoError(t, os.WriteFile(bystander, nil, 0o600))
 			victim.start()
 			require.FileExists(t, bystander, "it starts over only once")
+			for _, f := range folders {
+				_, foreign, err := f.List(vfs.Default, victim.cfg.Dir)
+				require.NoError(t, err)
+				require.Equal(t, []string{"the user's"}, foreign, "that stays, and all that a node writes is known as its own")
+			}
 			require.Equal(t, nodes[1].node.cluster.ID(), victim.node.cluster.ID())
 			require.Equal(t, exports, victim.net.Stats().Exports, "the hosts are not asked")
 		})

@@ -200,7 +200,7 @@ func (node *Node) TryStart(ctx context.Context) (err error) {
 	if open == nil {
 		open = openDB
 	}
-	if node.DB, err = open(node.FS, "/data/store"); err != nil {
+	if node.DB, err = open(node.FS, "/data/data"); err != nil {
 		return err
 	}
 	cfg := cluster.Config{

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/datadir"
 )
 
 // load replays every segment, up to the first damage, and begins a new one.
@@ -75,7 +77,7 @@ func (l *Log) listSegments() (numbers []uint32, err error) {
 	for _, name := range names {
 		stem, _, _ := strings.Cut(name, ".")
 		number, err := strconv.ParseUint(stem, 10, 32)
-		if err != nil {
+		if err != nil || !datadir.Log.Owns(name) {
 			continue
 		}
 		_, paired := slices.BinarySearch(names, stem+segmentSuffix)

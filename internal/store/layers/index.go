@@ -15,6 +15,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/datadir"
 	"github.com/larkfeed/atmirror/internal/files"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
@@ -146,8 +147,8 @@ func OpenIndex(db *pebble.DB, fs vfs.FS, dir string, cacheBytes int64, onDamage 
 	}
 	names, _ := fs.List(dir) // It is made with the first file.
 	for _, name := range names {
-		if !named[name] {
-			err = errors.Join(err, fs.RemoveAll(fs.PathJoin(dir, name)))
+		if datadir.Index.Owns(name) && !named[name] {
+			err = errors.Join(err, fs.Remove(fs.PathJoin(dir, name)))
 		}
 	}
 	if err != nil {

@@ -50,12 +50,10 @@ func isWrongSize(err error) bool {
 	return err != nil && strings.Contains(err.Error(), "object size mismatch")
 }
 
-// inspect checks the directory and the files that describe its store, and lists it.
+// inspect checks the files that describe a store, and lists its directory.
 func inspect(dir string, fsys vfs.FS) (names []string, err error) {
 	names, _ = fsys.List(dir) // Pebble creates the directory, or says what is wrong with it.
-	if err := checkDir(dir, slices.Clone(names)); err != nil {
-		return nil, err
-	} else if !hasData(names) {
+	if !hasData(names) {
 		return names, nil // There is nothing to lose, and a crash may have cut its creation short.
 	}
 	lock, err := pebble.LockDirectory(dir, fsys) // A running node's files keep changing.
@@ -90,17 +88,6 @@ func hasData(names []string) bool {
 
 func isDataFile(name string) bool {
 	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, blobSuffix)
-}
-
-// checkDir refuses a directory that holds somebody's own files and no store.
-// Pebble would take those with names like 2024.log for its own.
-func checkDir(dir string, names []string) error {
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || strings.HasPrefix(name, ".") })
-	isStore := func(name string) bool { return name == "LOCK" || strings.HasPrefix(name, manifestPrefix) }
-	if len(names) == 0 || slices.ContainsFunc(names, isStore) {
-		return nil
-	}
-	return fmt.Errorf("%s holds files that are not a node's, such as %q: give the node a directory of its own", dir, slices.Min(names))
 }
 
 // markerSyncingFS syncs the directory before Pebble creates the marker that names its newest manifest. Pebble does
