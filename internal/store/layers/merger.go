@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"runtime"
 	"slices"
@@ -63,6 +64,7 @@ type Merger struct {
 
 	status   atomic.Pointer[Status]
 	pressed  sync.Map // Shard -> *atomic.Int32; see DropPurged
+	lapsing  sync.Map // of unlisted, and of runs' IDs: those that an erasure needs written anew
 	failures atomic.Int64
 	merged   atomic.Bool // since the last reclaiming
 	loan     pebbledb.Loan
@@ -271,6 +273,12 @@ func (m *Merger) survey(s store.Shard) *candidate {
 	if err := c.read(store.View{Shard: s, Reader: snapshot}, e); err != nil {
 		if c.layers, c.covered = nil, 0; time.Now().After(m.retryAt[s]) {
 			m.failed(s, c.guard(func() error { return err }))
+		}
+	}
+	for _, l := range c.layers {
+		if _, due := m.lapsing.Load(unlisted{s, l.layerID}); due {
+			c.hidden = maps.Collect(maps.All(c.hidden))
+			c.hidden[l.layerID] = true
 		}
 	}
 	return c
