@@ -87,7 +87,7 @@ func TestEveryOutletHasTheSameFirstSeen(t *testing.T) {
 		require.True(t, maps.Equal(want, have), "the feed of node %d", i)
 	}
 
-	// The export command of a release before version 7 could not read an item that has a time.
+	// The export command of a release before version 8 could not read an item that has a time.
 	code, frames := s.call(s.nodes[0], http.MethodPost, export.Path+"old", fmt.Sprintf(`{"version": %d, "detail": "new"}`, export.Version))
 	require.Equal(t, http.StatusOK, code)
 	records := 0

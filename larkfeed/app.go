@@ -28,7 +28,7 @@ const (
 )
 
 // Config registers the app. Raise the version when keys.go or words.go change.
-var Config = atmirror.AppConfig{Name: "larkfeed", Version: 5, App: app{}, ActiveOnly: true, Previous: &version4, ClusterVersion: 7}
+var Config = atmirror.AppConfig{Name: "larkfeed", Version: 5, App: app{}, ActiveOnly: true, Previous: &version4, ClusterVersion: 8}
 
 type app struct{ isVersion4 bool }
 

@@ -64,7 +64,7 @@ func openModelStore(b *testing.B, shards int) *modelStore {
 	}
 	s.merger = &layers.Merger{
 		DB: db, FS: vfs.Default, Dir: b.TempDir(),
-		Index: index, Indexing: func() bool { return true }, OnIndexFailure: func(err error) { b.Error(err) },
+		Index: index, Indexing: func() bool { return true }, Packing: func() bool { return true }, OnIndexFailure: func(err error) { b.Error(err) },
 		Hold: hold, OnFailure: func(_ store.Shard, err error) { b.Error(err) },
 	}
 	stopMerging := inBackground(func(ctx context.Context) { s.merger.Run(ctx, shards) })

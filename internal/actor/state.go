@@ -77,7 +77,7 @@ type State struct {
 	Records        int64
 	Unkept         int64 // of Records, those of which a partial mirror has only the CID
 	RefusedRecords int64 // of the others, those whose content is not taken; from version.Seventh
-	// FirstSeenSum is to the times at which the records were first seen what Root is to their contents; from version.Seventh.
+	// FirstSeenSum is to the times at which the records were first seen what Root is to their contents; from version.Eighth.
 	FirstSeenSum uint32
 	Counted      bool // Unkept counts the whole copy, and not only the commits since format 1
 	Filters      Filters

@@ -38,8 +38,8 @@ type Entry struct {
 	CID    CID
 	Record Record
 	// FirstSeen is when the mirror applied the commit that created it. A record that was loaded has none.
-	FirstSeen Micros `cbor:",omitempty"` // from version.Seventh
-	Odd       OddCID `cbor:",omitempty"` // likewise
+	FirstSeen Micros `cbor:",omitempty"` // from version.Eighth
+	Odd       OddCID `cbor:",omitempty"` // from version.Seventh
 }
 
 // CIDText returns the text form of its true CID.

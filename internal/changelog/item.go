@@ -25,7 +25,7 @@ const (
 	headActive = 1 << iota
 	headHasOps
 	headSameHandle
-	headLostTimes // from version.Seventh
+	headLostTimes // from version.Eighth
 )
 
 // An op's flags are its action, then two bits each for the new and the old side.
@@ -36,7 +36,7 @@ const (
 	newShift = 2
 	oldShift = 4
 
-	opFirstSeen = 1 << 6 // from version.Seventh
+	opFirstSeen = 1 << 6 // from version.Eighth
 )
 
 // partBytes is the size of ops at which a change goes on in another item: about
@@ -170,7 +170,7 @@ func (p *Part) EachOp(fn func(*atp.Op)) error {
 	return nil
 }
 
-// WithoutFirstSeen returns an item for a program from before version.Seventh.
+// WithoutFirstSeen returns an item for a program from before version.Eighth.
 func WithoutFirstSeen(item []byte) ([]byte, error) {
 	p, err := DecodePart(item)
 	if err != nil {

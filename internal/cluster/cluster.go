@@ -191,7 +191,7 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 	} else if cfg.listens() && len(cfg.Join) == 0 {
 		return false, errors.New("an empty node with --peer-listen needs --join: list the cluster's nodes, or only this one to create a cluster of one")
 	}
-	bulk.Of(cfg.DB).Allow(func() bool { return c.view.Load() != nil && c.ActiveVersion() >= version.Seventh })
+	bulk.Of(cfg.DB).Allow(func() bool { return c.view.Load() != nil && c.ActiveVersion() >= version.Eighth })
 	c.host, err = replica.Open(replica.Config{
 		Dir: cfg.FS.PathJoin(cfg.Dir, raftDir), FS: cfg.FS, DB: cfg.DB, Format1: c.file.Format == 1,
 		Transport: &transport{c: c}, OnLead: c.onLead, Placed: c.placed, SameZone: c.sameZone, MayHaveGrown: c.mayHaveGrown, OnWrite: cfg.OnWrite, Watcher: cfg.Watcher, OnUnreadable: cfg.OnUnreadable,

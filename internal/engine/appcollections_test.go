@@ -80,7 +80,7 @@ func TestAnAppWaitsForACollectionThatIsNotKept(t *testing.T) {
 
 func TestAnotherListWithTheSameVersionBuildsTheAppAgain(t *testing.T) {
 	n := newOddNet(t)
-	n.start(versions(ledgerOf(1)), atVersion(version.Sixth))
+	n.start(versions(ledgerOf(1)), atVersion(version.Seventh))
 	n.requireLedger(1, noteCollection)
 	listed := func() []string {
 		rows, err := n.node.local(0).Apps()
@@ -92,7 +92,7 @@ func TestAnotherListWithTheSameVersionBuildsTheAppAgain(t *testing.T) {
 	n.start(versions(ledgerOf(1, noteCollection)))
 	n.send(n.repo.Commit(other("a"), note("a")).Frame)
 	n.requireLedger(1, noteCollection)
-	require.Empty(t, listed(), "version 6 has no such field")
+	require.Empty(t, listed(), "version 7 has no such field")
 	n.start(atVersion(version.Newest))
 	n.eventually(func() error {
 		_, err := n.node.cluster.RaiseVersion(t.Context())

@@ -38,7 +38,7 @@ func TestBatchesAgreeWithSingleReadsBeforeAndAfterAnUpgrade(t *testing.T) {
 		return func(c *Config) { c.Versions = version.Range{Oldest: version.Oldest, Newest: newest} }
 	}
 	var checkers sync.Map
-	w := newWorld(t, small(62, 30), quiet, upTo(version.Sixth), func(c *Config) {
+	w := newWorld(t, small(62, 30), quiet, upTo(version.Seventh), func(c *Config) {
 		c.Shards, c.Register = 8, func(n *Node) {
 			checker := handles.NewChecker(handles.Config{TrustFor: time.Hour, Lookup: func(_ context.Context, handle string) (string, error) {
 				return "did:plc:" + strings.TrimSuffix(handle, ".example.com"), nil

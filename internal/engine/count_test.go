@@ -101,7 +101,7 @@ func TestReadsThatAnOlderNodeWouldMisreadWaitForTheClustersVersion(t *testing.T)
 	upTo := func(newest int) func(*Config) {
 		return func(c *Config) { c.Versions = version.Range{Oldest: version.Oldest, Newest: newest} }
 	}
-	w := newWorld(t, small(27, 4), quiet, versions(byRKey), upTo(version.Seventh-1))
+	w := newWorld(t, small(27, 4), quiet, versions(byRKey), upTo(version.Seventh))
 	w.converge()
 	reader, without := w.node.Reader(byRKey.Name), query.Range{Without: [][]byte{{1}}}
 	_, err := reader.Count(t.Context(), []query.Range{{}})

@@ -186,7 +186,7 @@ func (w *world) layerTables() (files []string) {
 	return files
 }
 
-// oldPackFiles are the blob files with the packs of version 6. Those of stages have keys after those of all shards.
+// oldPackFiles are the blob files with the packs of version 7. Those of stages have keys after those of all shards.
 func (w *world) oldPackFiles() (files []string) {
 	levels, err := w.node.db.SSTables(pebble.WithKeyRangeFilter([]byte{0}, []byte{1}))
 	require.NoError(w.t, err)
@@ -384,7 +384,7 @@ func TestALoneNodeRepairsWrongRowsFromTheHost(t *testing.T) {
 }
 
 func TestALoneNodeRepairsAFlippedByte(t *testing.T) {
-	for suffix, v := range map[string]int{ofPacks: version.Newest, ".blob": version.Sixth} {
+	for suffix, v := range map[string]int{ofPacks: version.Newest, ".blob": version.Seventh} {
 		t.Run(suffix, func(t *testing.T) {
 			repairsAFlippedByte(t, newWorld(t, sized(23, 8, 1500), quiet, atVersion(v)), suffix)
 		})
@@ -593,7 +593,7 @@ func TestAFlippedByteIsNeverServedByOneOfThree(t *testing.T) {
 				c.Logger = slog.New(slog.NewTextHandler(onLine{"has emptied its directory", func() { emptied.Store(true) }}, nil))
 			})
 			// The largest table may have the shards' small rows, which lie so close together here that a start needs any block.
-			require.True(t, suffix == ".sst" && c.version >= version.Seventh || !emptied.Load(), "one shard's damage has cost the whole disk")
+			require.True(t, suffix == ".sst" && c.version >= version.Eighth || !emptied.Load(), "one shard's damage has cost the whole disk")
 			victim.audit() // No read fails.
 			for _, repo := range victim.repos() {
 				have, err := victim.exported(repo.DID())

@@ -234,7 +234,7 @@ func TestARecordKeepsTheTimeAtWhichItWasFirstSeen(t *testing.T) {
 }
 
 func TestACommitBeforeTheRaiseHasNoTime(t *testing.T) {
-	a := newArrivals(t, atVersion(version.Sixth))
+	a := newArrivals(t, atVersion(version.Seventh))
 	a.write(true, note("early"))
 	a.live[noteCollection+"/early"] = false
 	a.check()

@@ -79,7 +79,7 @@ func (n *Node) askManyHandles(c *handles.Checker) {
 		return dids, err
 	})
 	c.AskMany = func(ctx context.Context, questions []handles.Question) map[string]query.Result[string] {
-		if n.cluster.ActiveVersion() < version.Seventh {
+		if n.cluster.ActiveVersion() < version.Eighth {
 			return nil
 		}
 		asked := cluster.ByShard(n.cluster, questions, func(q handles.Question) string { return q.Handle })

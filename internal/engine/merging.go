@@ -33,6 +33,7 @@ func (n *Node) newMerger() *layers.Merger {
 		DB: n.db, FS: n.tablesFS(), Dir: filepath.Join(n.env.TempDir, "merges"),
 		Step: func(ctx context.Context) error { return sched.Step(n.env.Sched.For(ctx, sched.Merge)) }, Date: n.env.Wall.Witnessed,
 		Index: n.index, Reserve: replica.Reserve, Indexing: func() bool { return n.cluster.ActiveVersion() >= version.Seventh },
+		Packing:        func() bool { return n.cluster.ActiveVersion() >= version.Eighth },
 		OnIndexFailure: func(err error) { n.cfg.Logger.Warn("could not write the node's index, and will try again", "err", err) },
 		Hold:           func(s store.Shard) (layers.Guard, error) { return n.cluster.Replicas().Hold(uint16(s)) },
 		OnFailure: func(s store.Shard, err error) {

@@ -14,7 +14,7 @@ import (
 )
 
 func TestALoadsPacksStayOutOfTheLogFromVersion7(t *testing.T) {
-	for _, v := range []int{version.Sixth, version.Seventh} {
+	for _, v := range []int{version.Seventh, version.Eighth} {
 		t.Run(fmt.Sprint(v), func(t *testing.T) {
 			w := newWorld(t, sized(63, 2, 20000), quiet, oneShard, atVersion(v))
 			w.sound()
@@ -34,7 +34,7 @@ func TestALoadsPacksStayOutOfTheLogFromVersion7(t *testing.T) {
 					}
 				}
 			})
-			if require.Greater(t, packs, 50); v == version.Sixth {
+			if require.Greater(t, packs, 50); v == version.Seventh {
 				require.Equal(t, packs, logged)
 			} else {
 				require.Less(t, logged, packs/10, "only a repo's last few may")

@@ -51,7 +51,7 @@ type batchKind[T, A any] struct {
 	did   func(T) string
 	usual func(T) int // the bytes that an answer seldom exceeds
 	bytes func(A) int
-	// inShard returns the read of one shard's items. alone reads one by a call that version 6 has.
+	// inShard returns the read of one shard's items. alone reads one by a call that version 7 has.
 	inShard func(store.View) func(item T, share int) (A, error)
 	alone   func(ctx context.Context, item T, share int) (A, error)
 }
@@ -127,7 +127,7 @@ func (b batchRead[T, A]) call(ctx context.Context, items []T) ([]Result[A], erro
 }
 
 func (b batchRead[T, A]) round(ctx context.Context, items []T, share int) ([]Result[A], error) {
-	if b.q.cluster.ActiveVersion() < version.Seventh {
+	if b.q.cluster.ActiveVersion() < version.Eighth {
 		return oneByOne(ctx, items, func(ctx context.Context, item T) (r Result[A], _ error) {
 			answer, err := b.alone(ctx, item, share)
 			if r.Value, r.Err = b.within(share, answer, err); r.Err != nil && !isItemError(r.Err) && !errors.Is(r.Err, store.ErrCorrupt) {

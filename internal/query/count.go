@@ -30,12 +30,12 @@ const (
 )
 
 // ErrNotUpgraded refuses a read that nodes of an earlier release would not know, or would misread.
-var ErrNotUpgraded = errors.New("this read needs cluster version 7; finish the upgrade first")
+var ErrNotUpgraded = errors.New("this read needs cluster version 8; finish the upgrade first")
 
 // Count is the size of a range.
 type Count = layers.Tally
 
-// checkRanges comes before a read that version 6 does not have.
+// checkRanges comes before a read that version 7 does not have.
 func (q *Service) checkRanges(ranges ...Range) error {
 	lists, size := 0, 0
 	for _, r := range ranges {
@@ -49,7 +49,7 @@ func (q *Service) checkRanges(ranges ...Range) error {
 	if len(ranges) > MaxRanges || lists > mostListsInAll || size > mostRangeBytes {
 		return fmt.Errorf("%w ranges: a call can have %d, with %d prefixes and %d bytes in all, not %d with %d and %d",
 			ErrInvalid, MaxRanges, mostListsInAll, mostRangeBytes, len(ranges), lists, size)
-	} else if q.cluster.ActiveVersion() < version.Seventh {
+	} else if q.cluster.ActiveVersion() < version.Eighth {
 		return ErrNotUpgraded
 	}
 	return nil

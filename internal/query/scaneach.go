@@ -26,7 +26,7 @@ func (r *Reader) ScanEach(ctx context.Context, prefixes []Key, rg Range) ([]Inde
 	rg.Limit = pageSize(rg.Limit)
 	if len(prefixes) > MaxPrefixes || len(prefixes) > MaxEachEntries/rg.Limit {
 		return nil, fmt.Errorf("%w scan: give at most %d prefixes and %d entries in all, not %d of %d each", ErrInvalid, MaxPrefixes, MaxEachEntries, len(prefixes), rg.Limit)
-	} else if r.q.cluster.ActiveVersion() < version.Seventh {
+	} else if r.q.cluster.ActiveVersion() < version.Eighth {
 		return oneByOne(ctx, prefixes, func(ctx context.Context, prefix Key) (page IndexPage, err error) {
 			page.Entries, page.Next, err = r.ScanMany(ctx, []Key{prefix}, rg)
 			return page, err

@@ -56,7 +56,7 @@ type fetchRequest struct {
 	After   []byte
 	// Unled takes the source's copy however far behind, since the group has no leader.
 	Unled bool `cbor:",omitempty"`
-	// Bodies, from version 7 on, asks for those in place of a snapshot.
+	// Bodies, from version 8 on, asks for those in place of a snapshot.
 	Bodies []bodyRequest `cbor:",omitempty"`
 }
 

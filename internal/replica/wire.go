@@ -55,7 +55,7 @@ const (
 	msgMark                                  // to a node, behind the entries that were sent to it: Index names the mark
 	msgIntroduce                             // to a node, from version 7 on: Context has the runs that the sender claims to continue
 	msgVerdict                               // the answer: Context is a verdict
-	msgBodies                                // to a follower, from version 7 on: an entry will have the refs in Context; Index names them
+	msgBodies                                // to a follower, from version 8 on: an entry will have the refs in Context; Index names them
 	msgHasBodies                             // the answer: they are durable here, unless it is a rejection
 )
 

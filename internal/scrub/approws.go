@@ -56,8 +56,8 @@ type digestsRequest struct {
 	From    []byte
 	Date    actor.Time
 	Digests []layers.Digest
-	// Published is the number of layers that they are of.
-	Published uint64
+	// Published is the number of layers that they are of, from version.Eighth. With 0 they are of all, and of the open one.
+	Published uint64 `cbor:",omitempty"`
 }
 
 func (sv *Service) checkDigests(ctx context.Context, req digestsRequest) (differing []int, err error) {
@@ -136,7 +136,7 @@ func (pass *scrubPass) compareDigests(peers []rpc.NodeID, req rowsRequest) (next
 		return nil, err
 	}
 	err := sv.Committed(req.Shard, func(v store.View) (err error) {
-		ask.Digests, ask.Published, err = layers.Digests(v, req.From, runsAtOnce, req.Date.Std())
+		ask.Digests, ask.Published, err = layers.Digests(v, req.From, runsAtOnce, sv.cfg.Cluster.ActiveVersion() >= version.Eighth, req.Date.Std())
 		return err
 	})
 	if err != nil {

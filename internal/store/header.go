@@ -171,7 +171,7 @@ type App struct {
 	ActiveOnly bool `cbor:"16,keyasint,omitempty"`
 	// Lane differs among the versions of an app that exist together. It keeps their logs' positions apart for readers.
 	Lane uint32 `cbor:"17,keyasint,omitempty"`
-	// Collections are those that it is given, from version.Seventh. Narrowed is set if it began with all.
+	// Collections are those that it is given, from version.Eighth. Narrowed is set if it began with all.
 	Collections []string `cbor:"280,keyasint,omitempty"`
 	Narrowed    bool     `cbor:"281,keyasint,omitempty"`
 	// Unchecked is set if its build reads only those, and so cannot check the copies' roots.

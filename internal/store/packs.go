@@ -17,7 +17,7 @@ import (
 // A codec may be zero too. If such a record could itself be taken for a CID, it follows escapedZero, which is no codec.
 //
 // From version.Seventh, a refused record is refusedMark and its CID, and one that is not mirrored and whose hash is not SHA-256 is otherHashMark and its CID.
-// Those CIDs may have any length. Any form may follow pack.FirstSeenMark and the time at which the record was first seen.
+// Those CIDs may have any length. From version.Eighth, any form may follow pack.FirstSeenMark and the time at which the record was first seen.
 const escapedZero, refusedMark, otherHashMark = 0x80, 0x81, 0x82
 
 func isCID(b []byte) bool { return len(b) == len(atp.CID{}) && atp.CID(b).Valid() }

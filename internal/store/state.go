@@ -204,9 +204,12 @@ func (v View) Timers(from Timer, until actor.Time, n int) (timers []Timer, err e
 func (s Shard) versionOfStatesIn(batch []byte) (needed int) {
 	must(kv.EachRow(batch, func(r kv.Row) {
 		var state actor.State
-		if bytes.HasPrefix(r.Key, s.Key(kv.TagState)) && DecodeState(r.Value, &state) == nil &&
-			(state.RefusedRecords != 0 || state.FirstSeenSum != 0 || state.Key.Unsupported() || verify.Commit{Block: []byte(state.Commit)}.HasOptionalFields()) {
-			needed = version.Seventh
+		switch {
+		case !bytes.HasPrefix(r.Key, s.Key(kv.TagState)) || DecodeState(r.Value, &state) != nil:
+		case state.FirstSeenSum != 0:
+			needed = version.Eighth
+		case state.RefusedRecords != 0 || state.Key.Unsupported() || verify.Commit{Block: []byte(state.Commit)}.HasOptionalFields():
+			needed = max(needed, version.Seventh)
 		}
 	}))
 	return needed

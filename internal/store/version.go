@@ -21,7 +21,7 @@ func (s Shard) versionOfAppsIn(batch []byte) (needed int) {
 	must(kv.EachRow(batch, func(r kv.Row) {
 		var a App
 		if bytes.HasPrefix(r.Key, s.Key(kv.TagAppInfo)) && cbor.Unmarshal(r.Value, &a) == nil && len(a.Collections) > 0 {
-			needed = version.Seventh
+			needed = version.Eighth
 		}
 	}))
 	return needed
@@ -30,7 +30,7 @@ func (s Shard) versionOfAppsIn(batch []byte) (needed int) {
 func versionOfBulkIn(batch []byte) (needed int) {
 	must(kv.EachRow(batch, func(r kv.Row) {
 		if _, ok := bulk.RefOf(r.Key, r.Value); ok || isPackedPage(r) {
-			needed = version.Seventh
+			needed = version.Eighth
 		}
 	}))
 	return needed

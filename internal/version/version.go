@@ -17,7 +17,7 @@ const (
 	Sixth = 6
 	// Seventh adds seals, stored handle checks, marks and refused records.
 	Seventh = 7
-	// Eighth is the version that the next release brings.
+	// Eighth adds bulk files, packed posting lists, first-seen times, and reads that count, rank and go in batches.
 	Eighth = 8
 )
 

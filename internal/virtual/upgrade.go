@@ -13,17 +13,22 @@ import (
 	"github.com/larkfeed/atmirror/sim/scenario"
 )
 
-// baseVersions are those of the program that nodes are upgraded from. It is this one, acting older.
-var baseVersions = version.Range{Oldest: version.Oldest, Newest: version.Oldest}
+// baseOf returns the versions of the program that a seed's nodes are upgraded from. It is this one, acting older.
+// Seeds take the earlier versions in turn, and seed 1 the last release's.
+func baseOf(seed uint64) version.Range {
+	earlier := uint64(max(version.Newest-version.Oldest, 1))
+	return version.Range{Oldest: version.Oldest, Newest: version.Oldest + int((earlier-seed%earlier)%earlier)}
+}
 
 // Install is as in package nodes.
 func (n *node) Install(newer bool) { n.newer = newer }
 
 // asBase makes a life of the base. That could read newer rows after all, so it ends the run if it is sent any.
 func (n *node) asBase(m machine.Machine) machine.Machine {
-	m.Versions = baseVersions
+	base := baseOf(n.cluster.plan.Scenario.Seed)
+	m.Versions = base
 	m.OnWrite = func(shard uint16, batch []byte) {
-		if v := store.Shard(shard).VersionIn(batch); v > baseVersions.Newest {
+		if v := store.Shard(shard).VersionIn(batch); v > base.Newest {
 			n.cluster.crashed(fmt.Errorf("%s runs the base, and has applied rows of version %d", n, v))
 		}
 	}

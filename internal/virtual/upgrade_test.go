@@ -16,7 +16,7 @@ import (
 )
 
 func needTwoVersions(t *testing.T) {
-	if version.Program() == baseVersions {
+	if r := version.Program(); r.Oldest == r.Newest {
 		t.Skip("this program has one cluster version")
 	}
 }
@@ -78,7 +78,7 @@ func TestLateRollbackChild(t *testing.T) {
 		var status struct{ Version struct{ Required int } }
 		require.NoError(t, r.call(ctx, 0, "/v1/cluster", nil, &status))
 		fmt.Println("The required version is", status.Version.Required)
-		if status.Version.Required > baseVersions.Newest {
+		if status.Version.Required > baseOf(*from).Newest {
 			require.NotEmpty(t, ended, "the base still runs")
 			require.ErrorContains(t, <-ended, "run a newer version")
 		}

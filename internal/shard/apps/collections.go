@@ -29,7 +29,7 @@ func (r *Registry) collectionsOf(row store.App) collections.Filter {
 
 // relisted reports whether the program's list is news to a version's row. It needs the log's lock.
 func (a *Version) relisted(h *store.Header) bool {
-	return h.Format >= version.Seventh && a.handler != nil && !a.row.Lapsed &&
+	return h.Format >= version.Eighth && a.handler != nil && !a.row.Lapsed &&
 		!slices.Equal(a.collections, a.row.Collections) && (len(a.collections) > 0 || !a.row.Narrowed)
 }
 

@@ -223,7 +223,7 @@ func (r *Registry) add(e *entry.Entry, row store.App) *Version {
 	// An app's first version in a new mirror has nothing to be built from, and nothing to fall back on.
 	// Later on, an empty shard cannot tell what the others hold.
 	row.Building = !r.config.NewShard || !row.Complete || slices.ContainsFunc(r.list(), func(a *Version) bool { return a.is(row.Name) })
-	if e.Header.Format >= version.Seventh {
+	if e.Header.Format >= version.Eighth {
 		row.Collections = r.collectionsOf(row)
 		row.Unchecked = len(row.Collections) > 0 && !row.Complete
 	}

@@ -25,7 +25,7 @@ type bodies struct {
 
 // sideLoad sends the packs and stages among the writes to the replicas' files, and leaves pointers in their place.
 func (p *Prepared) sideLoad() error {
-	if !p.paced || p.Writes.Len() < sideLoadBytes || p.shard.Log.Version() < version.Seventh {
+	if !p.paced || p.Writes.Len() < sideLoadBytes || p.shard.Log.Version() < version.Eighth {
 		return nil
 	}
 	whole := p.Writes.Repr()

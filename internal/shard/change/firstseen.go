@@ -12,7 +12,7 @@ import (
 // DateCreates gives the records that a commit creates its date, once every node can read that.
 func (s *Shard) DateCreates(ops []atp.Op, date time.Time) {
 	if !s.dates.Load() {
-		if s.Log.Version() < version.Seventh {
+		if s.Log.Version() < version.Eighth {
 			return
 		}
 		s.dates.Store(true)

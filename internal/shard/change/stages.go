@@ -17,7 +17,7 @@ type draftAhead struct {
 	rows    *layers.AppRows // once a read has opened them
 }
 
-func (d *draftAhead) Packs() bool { return d.shard.Log.Version() >= version.Seventh }
+func (d *draftAhead) Packs() bool { return d.shard.Log.Version() >= version.Eighth }
 
 func (d *draftAhead) Writes() (*store.Writes, error) {
 	err := d.spill()

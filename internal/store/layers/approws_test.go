@@ -56,7 +56,7 @@ func NewAppModel(d *storetest.Disk) *AppModel {
 	var installing sync.Mutex
 	m.merger = &Merger{
 		DB: d.DB, FS: d.FS, Dir: "merges",
-		Indexing: func() bool { return crc32.ChecksumIEEE([]byte(d.T.Name()))%3 != 0 }, // Most tests and seeds pack their layers.
+		Packing: func() bool { return crc32.ChecksumIEEE([]byte(d.T.Name()))%3 != 0 }, // Most tests and seeds pack their layers.
 		Hold: func(s store.Shard) (Guard, error) {
 			if s != d.Shard {
 				return nil, os.ErrNotExist
@@ -122,7 +122,7 @@ func (l Layer) HasPurge() bool { return l.apps&purgeBit != 0 }
 
 // Packing decides whether its layers are packed from now on.
 func (m *AppModel) Packing(packs bool) *AppModel {
-	m.merger.Indexing = func() bool { return packs }
+	m.merger.Packing = func() bool { return packs }
 	return m
 }
 
@@ -139,7 +139,7 @@ func (m *AppModel) Begin(repo uint32) *testChange {
 	return c
 }
 
-func (c *testChange) Packs() bool                    { return c.m.merger == nil || c.m.merger.Indexing() }
+func (c *testChange) Packs() bool                    { return c.m.merger == nil || c.m.merger.Packing() }
 func (c *testChange) NewID() uint64                  { c.m.LastID++; return c.m.LastID }
 func (c *testChange) Writes() (*store.Writes, error) { return c.writes, nil }
 

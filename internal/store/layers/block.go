@@ -18,7 +18,7 @@ import (
 // or longShared if a varint says so. Then come the length of the rest of the name, that rest, an index entry's
 // repo, and the value after its length plus one, which is zero for a deletion. Flags say which are left out.
 //
-// From cluster version 7, only bundles and the stages made of them are in such blocks. The others are packed (postings.go).
+// From cluster version 8, only bundles and the stages made of them are in such blocks. The others are packed (postings.go).
 const (
 	sameLength = 1 << 5
 	sameRepo   = 1 << 6

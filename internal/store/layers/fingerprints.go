@@ -63,11 +63,14 @@ type Digest struct {
 
 // Digests describes the next runs at far less cost for a row than Fingerprints: it opens the layers once, reads
 // all the shard's owners at once, and keeps no row. So there should be hundreds of them.
-// They are of the layers published so far, whose number it returns, so later commits do not show in a comparison.
-func Digests(v store.View, from []byte, runs int, date time.Time) (all []Digest, published uint64, err error) {
+// With closedOnly they are of the layers published so far, whose number it returns, so later commits do not show in a comparison.
+// If that number is 0, they are of all layers.
+func Digests(v store.View, from []byte, runs int, closedOnly bool, date time.Time) (all []Digest, published uint64, err error) {
 	closed := func(list *layerList) []Layer {
-		published = list.published
-		return list.closed
+		if closedOnly {
+			published = list.published
+		}
+		return list.upTo(published)
 	}
 	var sum uint64
 	var read extent
@@ -92,12 +95,7 @@ func Differing(v store.View, from []byte, theirs []Digest, published uint64, dat
 	if len(theirs) == 0 {
 		return nil, nil
 	}
-	earlier := func(list *layerList) []Layer {
-		if i := slices.IndexFunc(list.closed, func(l Layer) bool { return l.last == published }); i >= 0 && published > 0 {
-			return list.closed[:i+1]
-		}
-		return list.closed
-	}
+	earlier := func(list *layerList) []Layer { return list.upTo(published) }
 	sums, at := make([]uint64, len(theirs)), 0
 	var read extent
 	err = eachDigested(v, kv.Span{Lo: from, Hi: theirs[len(theirs)-1].To}, earlier, date, func(row *kv.Row, hash uint64) bool {
@@ -136,6 +134,16 @@ func eachDigested(v store.View, span kv.Span, in func(*layerList) []Layer, date 
 }
 
 func (list *layerList) all() []Layer { return append(slices.Clip(list.closed), list.openLayer()) }
+
+// upTo returns the layers that there were when so many had been published, as far as merges allow, or all for 0.
+func (list *layerList) upTo(published uint64) []Layer {
+	if published == 0 {
+		return list.all()
+	} else if i := slices.IndexFunc(list.closed, func(l Layer) bool { return l.last == published }); i >= 0 {
+		return list.closed[:i+1]
+	}
+	return list.closed
+}
 
 // eachLasting visits the rows of all apps in some layers, and says of each whether it outlasts every merge up to a date, and with what value.
 func eachLasting(v store.View, span kv.Span, in func(*layerList) []Layer, ahead int, date time.Time, isServed func(repo uint32) (bool, error), fn func(row *kv.Row, value []byte, lasts bool) bool) error {

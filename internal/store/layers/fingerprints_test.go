@@ -28,7 +28,7 @@ func TestMergesChangeNoFingerprint(t *testing.T) {
 	m.Lead()
 	before := all()
 	require.NotEmpty(t, before)
-	digests, published, err := Digests(m.View, nil, 1000, time.Now())
+	digests, published, err := Digests(m.View, nil, 1000, true, time.Now())
 	require.NoError(t, err)
 	require.Greater(t, len(digests), 1)
 	differing := func() []int {
@@ -43,7 +43,7 @@ func TestMergesChangeNoFingerprint(t *testing.T) {
 	require.Equal(t, before, all())
 	require.Empty(t, differing())
 
-	first, _, err := Digests(m.View, nil, 1, time.Now())
+	first, _, err := Digests(m.View, nil, 1, true, time.Now())
 	require.NoError(t, err)
 	require.Len(t, first, 1)
 	require.NotNil(t, first[0].To, "more rows follow")

@@ -62,7 +62,7 @@ func openNode(t *testing.T, rng *rand.Rand, disk *memdisk.Disk) *testNode {
 	require.NoError(t, fs.MkdirAll("merges", 0o700))
 	n.Disk, n.moments = &storetest.Disk{View: store.View{Reader: db}, T: t, DB: db, FS: disk, Rand: rng}, NewMoments(db, index, 64<<10)
 	n.Merger = &Merger{
-		DB: db, FS: fs, Dir: "merges", Index: index, Indexing: func() bool { return true }, Date: time.Now, Hold: n.hold,
+		DB: db, FS: fs, Dir: "merges", Index: index, Indexing: func() bool { return true }, Packing: func() bool { return true }, Date: time.Now, Hold: n.hold,
 		OnFailure: func(_ store.Shard, err error) { t.Error(err) }, OnIndexFailure: func(err error) { t.Error(err) }, leastPart: 10 << 10,
 	}
 	n.Merger.shards = make([]*candidate, len(n.wipes))

@@ -98,7 +98,7 @@ func (m *merge) write(ctx context.Context, put func(k, value []byte) error) erro
 	r := &AppRows{view: view}
 	defer r.Close() // Its errors are in r.err, and are returned below.
 	w := newLayerWriter(m.shard, m.output, put)
-	if m.writer = w; m.Indexing != nil && m.Indexing() {
+	if m.writer = w; m.Packing != nil && m.Packing() {
 		w.page.mark = packedMark
 	}
 	for _, l := range m.inputs {

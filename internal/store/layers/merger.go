@@ -57,6 +57,8 @@ type Merger struct {
 	// Index, if set, takes the shards' layers while Indexing reports true.
 	Index    *Index
 	Indexing func() bool
+	// Packing, if set, reports whether merged layers may have packed blocks. Snapshots and backups carry them to other nodes.
+	Packing func() bool
 	// Reserve, if set, is the free space that the index leaves alone.
 	Reserve func(vfs.DiskUsage) uint64
 	// SpareRate, if set, replaces spareRate, for a model that cannot wait hours. Below zero there are no spare merges.

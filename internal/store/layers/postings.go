@@ -10,7 +10,7 @@ import (
 )
 
 // A packed block has its rows' numbers in as few bits as each needs in that block, so a list of entries that start
-// alike costs little more than what is random in them. It needs cluster version 7. See journal/posting-lists.md.
+// alike costs little more than what is random in them. It needs cluster version 8. See journal/posting-lists.md.
 //
 // It starts with its mark, and then its first row whole: the key after its length, and the value after its length plus
 // one, which is zero for a deletion. Then come the number of other rows, each field's least value and width, the length

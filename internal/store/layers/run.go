@@ -41,7 +41,7 @@ type part struct {
 	Bytes int64
 	From  []byte
 	// Checked is when it was written, or last read whole.
-	Checked actor.Time
+	Checked actor.Time `cbor:",omitempty"`
 
 	file *file
 }

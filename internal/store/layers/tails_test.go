@@ -31,7 +31,7 @@ func TestAStageKeepsEachPostsKeyOnce(t *testing.T) {
 	size := map[bool]int{}
 	for _, packs := range []bool{false, true} {
 		m := layers.NewAppModel(storetest.NewDisk(t, 1)).Packing(packs).Lead()
-		require.Equal(t, packs, stagePosts(m, 1) >= version.Seventh)
+		require.Equal(t, packs, stagePosts(m, 1) >= version.Eighth)
 		for _, value := range rowsOf(m, kv.TagStage) {
 			size[packs] += len(value)
 		}

@@ -18,7 +18,7 @@ const (
 	holeDID
 	holeTID
 	holeDate
-	holeFirstSeen // from version.Seventh
+	holeFirstSeen // from version.Eighth
 	holeKinds
 
 	kindMask holeKind = 7
