@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -129,6 +130,13 @@ func scan(ctx context.Context, st store, name string, take func([]parquet.Row) e
 	}
 	rows := make([]parquet.Row, rowsAtOnce)
 	for _, group := range parsed.RowGroups() {
+		if path.Dir(name) == recordsDir && len(group.ColumnChunks()) <= versionColumn { // It is of layout 1.
+			conversion, err := parquet.Convert(parquet.SchemaOf(recordRow{}), group.Schema())
+			if err != nil {
+				return err
+			}
+			group = parquet.ConvertRowGroup(group, conversion)
+		}
 		if err := scanGroup(ctx, group, rows, take); err != nil {
 			return err
 		}

@@ -75,12 +75,16 @@ type Sink struct {
 // DuckDB takes no list of files from a query. But it takes the columns of a set of files from the first, which is the newest
 // manifest, and evaluates typeof while it plans. So a manifest lists its files in a type, and a query opens no others.
 // The cardinality has it hold the tombstones in memory, and never the records. Left alone, it would
-// take a folder such as version=2 for a column.
+// take a folder such as version=2 for a column. The schema lets it read files of layout 1, which lack first_seen_at.
 func View(folder string) string {
 	return strings.ReplaceAll(`CREATE OR REPLACE VIEW records AS SELECT r.did, r.collection, r.rkey, cid, record, cbor, first_seen_at,
   split_part(typeof(m.partial), '"', 2)::VARCHAR[] AS partial
 FROM (FROM read_parquet('lake/manifests/*.parquet', hive_partitioning = false) LIMIT 0) m
-RIGHT JOIN read_parquet('lake/records/*.parquet', filename = true, hive_partitioning = false) r ON false
+RIGHT JOIN read_parquet('lake/records/*.parquet', filename = true, hive_partitioning = false, schema = MAP {
+  'did': ('did', 'VARCHAR', NULL), 'collection': ('collection', 'VARCHAR', NULL), 'rkey': ('rkey', 'VARCHAR', NULL),
+  'cid': ('cid', 'VARCHAR', NULL), 'record': ('record', 'JSON', NULL), 'cbor': ('cbor', 'BLOB', NULL),
+  'first_seen_at': ('first_seen_at', 'TIMESTAMPTZ', NULL), 'version': ('version', 'BIGINT', NULL)
+}::MAP(VARCHAR, STRUCT(name VARCHAR, type VARCHAR, default_value VARCHAR))) r ON false
 ANTI JOIN read_parquet('lake/deletes/*.parquet', filename = true, hive_partitioning = false, explicit_cardinality = 1) a
   ON contains(typeof(m.files), parse_filename(a.filename))
   AND a.did = r.did AND a.collection = '*' AND a.version > r.version

@@ -25,8 +25,9 @@ const (
 	firstFile = "_" + extension
 	// Manifests' names count down from lastNumber, so that the newest sorts first.
 	lastNumber = 999_999_999_999
-	// layout changes with the meaning of the files.
-	layout = 1
+	// layout changes with the meaning of the files. A folder of layout 1 has records without first_seen_at. A writer raises it
+	// before it adds a file, since the release that wrote those would take that column for the version.
+	layout = 2
 
 	// wholeAccount is the collection of a tombstone for all of an account's rows.
 	wholeAccount = "*"
@@ -206,6 +207,6 @@ func isForeign(name string) bool {
 }
 
 // isUnused reports whether no batch has been committed.
-func (m *manifest) isUnused() bool { return m.Layout == layout && strings.Join(m.Cursors, "") == "" }
+func (m *manifest) isUnused() bool { return m.Layout <= layout && strings.Join(m.Cursors, "") == "" }
 
 func (m *manifest) has(f file) bool { return slices.Contains(m.Files, f) }

@@ -98,6 +98,7 @@ func (w *writer) takeOver(ctx context.Context, node string) (*session, error) {
 	s.version.Store(last.Version)
 	s.state.Store(&last)
 	err = s.commit(ctx, func(next *manifest) {
+		next.Layout = layout
 		if next.Writer, next.Lease = w.name, 2*w.renewEvery()+w.sizes.leaseSlack; len(next.Cursors) != w.follower.Workers {
 			next.Cursors = w.follower.Redivide(next.Cursors)
 		}
@@ -142,7 +143,7 @@ func (w *writer) listAll(ctx context.Context) (names []string, _ error) {
 func (w *writer) checkOwn(m manifest) error {
 	sorted := func(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
 	switch {
-	case m.Layout != layout:
+	case m.Layout > layout:
 		return fmt.Errorf("%s was written by a later release", w.Folder)
 	case m.Consumer != w.Consumer:
 		return fmt.Errorf("%s follows the consumer %q: name that one, or a new folder", w.Folder, m.Consumer)
