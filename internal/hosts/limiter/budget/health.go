@@ -32,6 +32,9 @@ const (
 	// A dead domain's exports wait for as long as it has been failing, up to this. A reply to its listing ends that.
 	deadExportPause = time.Hour
 
+	// A route may seem down through a few accounts of its own. So while the host works otherwise, an awaited request waits no longer than this.
+	awaitedPause = time.Second
+
 	// After a probe, the other routes may go this much sooner than the one that made it.
 	routeLead = 3 * time.Second
 
@@ -105,6 +108,14 @@ func (h *Host) failsAlone(r Route) bool {
 	return own.down() && slices.ContainsFunc(h.routes[:], func(other route) bool { return other.served > own.began })
 }
 
+// worksOtherwise reports whether r fails alone, by the word of a route that has been served lately and has not failed since.
+func (h *Host) worksOtherwise(now Time, r Route) bool {
+	own := &h.routes[r].outage
+	return own.down() && slices.ContainsFunc(h.routes[:], func(other route) bool {
+		return other.served > own.began && now-other.served < recentTime && other.outage.failures == 0
+	})
+}
+
 func (h *health) prolong(o *outage, now, granted Time) {
 	if o.down() && granted < o.since {
 		return
@@ -152,6 +163,9 @@ func (h *Host) sharesOutage(now Time, r Route) bool {
 
 // DownFor is how long requests on r should stay away, or zero if they may wait for a permit.
 func (h *Host) DownFor(now Time, r Route) time.Duration {
+	if rt := &h.routes[r]; rt.awaited && h.worksOtherwise(now, r) {
+		return max(min(rt.outage.until, rt.outage.since+awaitedPause)-now, 0)
+	}
 	var until Time
 	var unanswered int
 	if rt := &h.routes[r]; rt.outage.down() {

@@ -135,6 +135,7 @@ type route struct {
 	outstanding int
 	strays      strays
 	unanswered  int
+	awaited     bool
 	timing      timing
 	speed       speed
 	served      Time // when the latest request to be served was granted
@@ -248,6 +249,13 @@ func (h *Host) Busy() bool {
 func (h *Host) SetUnanswered(counts [NumRoutes]int) {
 	for r, n := range counts {
 		h.routes[r].unanswered = n
+	}
+}
+
+// SetAwaited says on which routes a request waits that is for a single repo, which somebody needs now.
+func (h *Host) SetAwaited(awaited [NumRoutes]bool) {
+	for r, is := range awaited {
+		h.routes[r].awaited = is
 	}
 }
 

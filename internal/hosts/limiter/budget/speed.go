@@ -21,6 +21,9 @@ const (
 	prompt                             = 2 * time.Second
 	usualExports, ampleRate, mostAmple = 96, 2000, 16
 
+	// standstill is the least that OverflowAfter gives.
+	standstill = 5 * time.Second
+
 	// LeastPatience is how long any request is waited for, or patienceFactor times as long as its host has lately kept silent.
 	LeastPatience  = 30 * time.Second
 	patienceFactor = 4
@@ -132,6 +135,16 @@ func (h *Host) Window(now Time, r Route) int {
 		window = min(window, s.givesUp.Seconds()*2/3*perSecond)
 	}
 	return int(max(1, min(math.Round(window), float64(firstWindow+s.earned))))
+}
+
+// OverflowAfter is how long a lane with so many open, which fill its window, must have stood still before a request that
+// somebody waits for may join them. They may be huge or hang by their own fault, and only one that ends revises the window.
+func (h *Host) OverflowAfter(now Time, r Route, open int) time.Duration {
+	rt, window, wait := &h.routes[r], h.Window(now, r), standstill
+	if rt.unanswered >= window { // They may only be queueing.
+		wait = max(wait, 2*rt.speed.slowest)
+	}
+	return wait * time.Duration(1+open-window)
 }
 
 // Terms are those of a request that will be one of so many on r. If a loaded repo waits for it, it is not given longer on a mere chance.

@@ -24,10 +24,12 @@ type account struct {
 	budget  *budget.Host
 	demands []*demand // in the order of their turns
 	turns   [budget.NumRoutes]turns
-	due     budget.Time // nothing can be granted before this, unless news comes
-	place   int         // in the schedule, from 1; zero if nobody waits
-	down    bool        // as the desk has counted it
+	granted [budget.NumRoutes][numLanes]budget.Time // when each lane last got a permit
+	due     budget.Time                             // nothing can be granted before this, unless news comes
+	place   int                                     // in the schedule, from 1; zero if nobody waits
+	down    bool                                    // as the desk has counted it
 	used    budget.Time
+	opened  budget.Time
 
 	repos, fetches int64
 	loadingUntil   budget.Time
@@ -45,7 +47,7 @@ type Saved struct {
 func (d *Desk) accountLocked(host string) *account {
 	a := d.accounts[host]
 	if a == nil {
-		a = &account{host: host, budget: budget.New(budget.Ticket(rand.Int64()), d.essential(host)), used: d.now()}
+		a = &account{host: host, budget: budget.New(budget.Ticket(rand.Int64()), d.essential(host)), used: d.now(), opened: d.now()}
 		if rate, ok := d.Limits[host]; ok {
 			a.budget.SetLimit(rate)
 		}

@@ -267,16 +267,21 @@ func (a *account) turnAway(now budget.Time, m *demand) {
 	}
 }
 
-// countUnanswered tells the budget of the requests that may still reach its host.
+// countUnanswered tells the budget of the requests that may still reach its host, and of those that are awaited.
 func (a *account) countUnanswered(now budget.Time) {
 	a.dropStale(now)
 	var unanswered [budget.NumRoutes]int
+	var awaited [budget.NumRoutes]bool
 	for _, m := range a.demands {
 		if !m.isLost() {
 			unanswered[m.route] += m.unanswered
 		}
+		for c, n := range m.waiting {
+			awaited[m.route] = awaited[m.route] || n > 0 && isAwaited(priority.Class(c))
+		}
 	}
 	a.budget.SetUnanswered(unanswered)
+	a.budget.SetAwaited(awaited)
 }
 
 // open counts the requests that all nodes have open, by route and lane.
@@ -289,6 +294,14 @@ func (a *account) open() (open [budget.NumRoutes][numLanes]int) {
 		}
 	}
 	return open
+}
+
+// isAwaited reports whether a class is of single repos that somebody waits for.
+func isAwaited(c priority.Class) bool { return c == priority.Repair || c == priority.Hot }
+
+// hasRoom reports whether a request may join so many in its lane.
+func (a *account) hasRoom(now budget.Time, r budget.Route, c priority.Class, open int) bool {
+	return open < a.budget.Window(now, r) || isAwaited(c) && now-max(a.granted[r][laneOf(c)], a.opened) >= a.budget.OverflowAfter(now, r, open)
 }
 
 // waitingClasses says which classes pass a test for some demand that waits for them.
@@ -306,7 +319,7 @@ func (a *account) waitingClasses(test func(*demand, priority.Class) bool) (waiti
 func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
 	b, open := a.budget, a.open()
 	asks := func(m *demand, c priority.Class) bool {
-		return now-m.peer.seen <= silentTime && b.Barred(m.route, m.peer.node) <= now && open[m.route][laneOf(c)] < b.Window(now, m.route)
+		return now-m.peer.seen <= silentTime && b.Barred(m.route, m.peer.node) <= now && a.hasRoom(now, m.route, c, open[m.route][laneOf(c)])
 	}
 	var ready [budget.NumRoutes]bool
 	for route := range budget.Route(budget.NumRoutes) {
@@ -335,6 +348,7 @@ func (a *account) grantOne(now budget.Time, queue budget.Route) bool {
 	m.waiting[class]--
 	m.granted = true
 	m.count(class, 1)
+	a.granted[m.route][laneOf(class)] = now
 	if class == priority.Backfill && m.route == budget.Repo {
 		a.noteLoad(now)
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -147,6 +149,77 @@ func TestAHostThatIsSlowOrDistantButNotBusyGetsManyAtOnce(t *testing.T) {
 		t.Logf("%v; %d built for %d; %d open", took, c.host.built, c.host.exports, c.host.mostOpen)
 		assert.LessOrEqual(t, took, c.within)
 		assert.LessOrEqual(t, c.host.built, c.host.exports*101/100)
+	}
+}
+
+func TestLongDownloadsKeepNoAwaitedRequestWaiting(t *testing.T) {
+	for _, class := range []priority.Class{priority.Repair, priority.Hot} {
+		withRig(t, 0, func(t *testing.T, r *rig) {
+			acquire := func(within time.Duration) *Permit {
+				ctx, cancel := context.WithTimeout(r.ctx, within)
+				defer cancel()
+				p, err := r.brokers[0].Acquire(ctx, "h", budget.Repo, class, false)
+				if assert.NoError(t, err); p != nil {
+					p.Report(budget.Succeeded, budget.Headers{}, time.Millisecond)
+				}
+				return p
+			}
+			for _, took := range append(slices.Repeat([]time.Duration{time.Millisecond}, 10), 12*time.Second) {
+				acquire(5 * time.Second).Finish(budget.Finish{Outcome: budget.Succeeded, Took: took, Silence: took})
+			}
+			began := time.Now()
+			for i := range 5 {
+				acquire(time.Duration(1+5*i) * time.Second) // Its body never ends.
+			}
+			assert.Greater(t, time.Since(began), 45*time.Second, "each one beyond the window waits longer")
+		})
+	}
+}
+
+func TestAccountsWhoseExportsFailKeepNoOtherRepairWaiting(t *testing.T) {
+	for name, outcome := range map[string]budget.Outcome{"502": budget.Unavailable, "hang": budget.Failed} {
+		withRig(t, 0, func(t *testing.T, r *rig) {
+			var requests atomic.Int64
+			// Like a repo, it asks again after a wait that doubles.
+			repair := func(subject uint32, outcome budget.Outcome) {
+				for wait := time.Second; r.ctx.Err() == nil; wait = min(2*wait, 4*time.Minute) {
+					if p, err := r.brokers[0].Acquire(r.ctx, "h", budget.Repo, priority.Repair, false); err == nil {
+						took := time.Millisecond
+						if requests.Add(1); outcome == budget.Failed {
+							took = p.Terms.First
+						}
+						syncx.Sleep(r.ctx, took)
+						p.Subject = subject
+						p.Report(outcome, budget.Headers{}, took)
+						if p.Finish(budget.Finish{Outcome: outcome, Took: took, Silence: took}); outcome == budget.Succeeded {
+							return
+						}
+					}
+					syncx.Sleep(r.ctx, wait)
+				}
+			}
+			r.wg.Go(func() {
+				for ; r.ctx.Err() == nil; syncx.Sleep(r.ctx, time.Minute) {
+					if p, err := r.brokers[0].Acquire(r.ctx, "h", budget.Listing, priority.Hot, false); err == nil {
+						p.Report(budget.Succeeded, budget.Headers{}, time.Millisecond)
+						p.Finish(budget.Finish{})
+					}
+				}
+			})
+			repair(100, budget.Succeeded)
+			start := time.Now()
+			for subject := range uint32(30) {
+				r.wg.Go(func() { repair(1+subject, outcome) })
+			}
+			for range 5 {
+				time.Sleep(3 * time.Minute)
+				began := time.Now()
+				repair(100, budget.Succeeded)
+				assert.Less(t, time.Since(began), 3*time.Minute, name)
+				t.Log(name, time.Since(began))
+			}
+			assert.Less(t, float64(requests.Load()), time.Since(start).Seconds()/2, name)
+		})
 	}
 }
 
