@@ -1,11 +1,16 @@
 package atmirror_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
@@ -95,6 +100,48 @@ func TestLargeRecordsSpoilOnlyTheirOwnItems(t *testing.T) {
 			require.True(t, len(pages[0].Value.Entries) == 1 && pages[0].Value.More && len(records[0].Value.Record) > 900<<10)
 		}
 	}
+}
+
+func TestABatchShowsEachRepoAtOneRevision(t *testing.T) {
+	t.Parallel()
+	m := apptest.Start(t, atmirror.Config{})
+	ann, refs := m.Account("ann"), make([]atmirror.RecordRef, 5000) // so that the large record is over its first share
+	write := func(n int) {
+		ann.Commit(apptest.Write{Path: "a.b.c/small", Record: map[string]any{"n": n}},
+			apptest.Write{Path: "a.b.c/large", Record: map[string]any{"n": n, "text": strings.Repeat("x", 20_000)}})
+	}
+	for i := range refs {
+		refs[i] = atmirror.RecordRef{DID: ann.DID, Path: "a.b.c/small"}
+	}
+	refs[1].Path = "a.b.c/large"
+	write(0)
+	var reads sync.WaitGroup
+	var done atomic.Bool
+	reads.Go(func() {
+		defer done.Store(true)
+		for range 30 {
+			got, err := m.Reader("").GetRecords(t.Context(), refs)
+			if !assert.NoError(t, err) || !assert.NoError(t, errors.Join(got[0].Err, got[1].Err)) {
+				return
+			}
+			small, _ := got[0].Value.Record.Int("n")
+			large, _ := got[1].Value.Record.Int("n")
+			assert.Equal(t, small, large)
+		}
+	})
+	for n := 1; !done.Load(); n++ {
+		write(n)
+	}
+	reads.Wait()
+}
+
+func TestABatchThatFitsHasNoItemTooLarge(t *testing.T) {
+	t.Parallel()
+	m := apptest.Start(t, atmirror.Config{})
+	ann := m.Load("ann", apptest.Write{Path: "a.b.c/1", Record: map[string]string{"text": strings.Repeat("x", 4000)}})
+	refs := slices.Repeat([]atmirror.RecordRef{{DID: ann.DID, Path: "a.b.c/1"}, {DID: ann.DID, Path: "a.b.c/1"}, {DID: ann.DID, Path: "a.b.c/2"}}, 3333)
+	records, err := m.Reader("").GetRecords(t.Context(), refs)
+	errorsOf(t, records, err, make([]error, len(refs))...)
 }
 
 func TestScanEachIsScanManyForEachPrefix(t *testing.T) {

@@ -24,6 +24,8 @@ const (
 	MaxBatchItems, MaxBatchBytes = 10_000, 32 << 20
 	// aloneAtOnce is how many of a batch's items are read at a time, in a cluster whose version has no batches.
 	aloneAtOnce = 16
+	// batchRounds is how often an item may be read, each time with a larger share.
+	batchRounds = 6
 )
 
 var errOverShare = fmt.Errorf("the item is too large for its batch; ask for fewer at once%.0w", memory.ErrTooLarge)
@@ -41,9 +43,14 @@ type Result[T any] struct {
 	Err   error
 }
 
-type batchRequest[T any] struct {
-	Items []T
-	Share int // the bytes that each may have
+type batchRequest[T any] struct{ Items []batchItem[T] }
+
+type batchItem[T any] struct {
+	_ struct{} `cbor:",toarray"`
+
+	Item  T
+	Share int // the bytes that it may have
+	place int // in the caller's batch
 }
 
 // batchKind says how to read items of type T.
@@ -64,16 +71,16 @@ type batchRead[T, A any] struct {
 
 func registerBatch[T, A any](q *Service, name string, kind batchKind[T, A]) batchRead[T, A] {
 	usual := func(r batchRequest[T]) (size int) {
-		for _, item := range r.Items {
-			size += min(kind.usual(item), r.Share) + entryBytes
+		for _, a := range r.Items {
+			size += min(kind.usual(a.Item), a.Share) + entryBytes
 		}
 		return size + 4*usualRecordBytes
 	}
 	return batchRead[T, A]{kind, q, registerSized(q, name, costly, usual, func(v store.View, r batchRequest[T], room *room) ([]rpc.Outcome[A], error) {
 		read := kind.inShard(v)
-		return mapErr(r.Items, func(item T) (rpc.Outcome[A], error) {
-			answer, err := read(item, r.Share)
-			if answer, err = kind.within(r.Share, answer, err); err != nil && !isItemError(err) {
+		return mapErr(r.Items, func(a batchItem[T]) (rpc.Outcome[A], error) {
+			answer, err := read(a.Item, a.Share)
+			if answer, err = kind.within(a.Share, answer, err); err != nil && !isItemError(err) {
 				return rpc.Outcome[A]{}, err
 			}
 			return rpc.OutcomeOf(q.cluster.Calls(), answer, err), errors.Join(room.use(kind.bytes(answer)), room.pass())
@@ -98,45 +105,72 @@ func checkBatch(items int) error {
 	return nil
 }
 
-// call asks again for the items that were over their share, as long as that at least doubles it.
+// call asks again for the items that were over their share, as long as that makes it larger.
+// The other items of their repos go with them, so that the answer shows each repo at one revision.
 func (b batchRead[T, A]) call(ctx context.Context, items []T) ([]Result[A], error) {
 	if err := checkBatch(len(items)); err != nil {
 		return nil, err
 	}
-	results, places := make([]Result[A], len(items)), make([]int, len(items))
-	for i := range places {
-		places[i] = i
+	results, asks := make([]Result[A], len(items)), make([]batchItem[T], len(items))
+	for i, item := range items {
+		asks[i] = batchItem[T]{Item: item, Share: MaxBatchBytes / len(items), place: i}
 	}
-	for left, share := MaxBatchBytes, 0; len(items) > 0 && left/len(items) > 2*share; {
-		share = left / len(items)
-		found, err := b.round(ctx, items, share)
+	for left, round := MaxBatchBytes, 0; len(asks) > 0 && round < batchRounds; round++ {
+		found, err := b.round(ctx, asks)
 		if err != nil {
 			return nil, err
 		}
-		var over []T
 		for i, r := range found {
-			if results[places[i]] = r; errors.Is(r.Err, memory.ErrTooLarge) {
-				places[len(over)], over = places[i], append(over, items[i])
-			} else {
-				left -= b.bytes(r.Value)
-			}
+			results[asks[i].place] = r
 		}
-		items = over
+		asks, left = b.again(asks, results, left)
 	}
 	return results, nil
 }
 
-func (b batchRead[T, A]) round(ctx context.Context, items []T, share int) ([]Result[A], error) {
+// again returns the next round's items, and what the finished ones have left of so many bytes.
+func (b batchRead[T, A]) again(asked []batchItem[T], results []Result[A], left int) (asks []batchItem[T], _ int) {
+	isOver := func(a batchItem[T]) bool { return errors.Is(results[a.place].Err, memory.ErrTooLarge) }
+	repos, over, leastShare, reserved := map[string]bool{}, 0, MaxBatchBytes, 0
+	for _, a := range asked {
+		if isOver(a) {
+			repos[b.did(a.Item)], over, leastShare = true, over+1, min(leastShare, a.Share)
+		}
+	}
+	for _, a := range asked {
+		size := b.bytes(results[a.place].Value)
+		if !repos[b.did(a.Item)] {
+			left -= size
+			continue
+		} else if !isOver(a) {
+			a.Share = min(a.Share, 2*size) // It may change meanwhile.
+			reserved += a.Share
+		}
+		asks = append(asks, a)
+	}
+	if over == 0 || (left-reserved)/over <= leastShare {
+		return nil, left
+	}
+	for i, a := range asks {
+		if isOver(a) {
+			asks[i].Share = (left - reserved) / over
+		}
+	}
+	return asks, left
+}
+
+func (b batchRead[T, A]) round(ctx context.Context, asks []batchItem[T]) ([]Result[A], error) {
 	if b.q.cluster.ActiveVersion() < version.Eighth {
-		return oneByOne(ctx, items, func(ctx context.Context, item T) (r Result[A], _ error) {
-			answer, err := b.alone(ctx, item, share)
-			if r.Value, r.Err = b.within(share, answer, err); r.Err != nil && !isItemError(r.Err) && !errors.Is(r.Err, store.ErrCorrupt) {
+		return oneByOne(ctx, asks, func(ctx context.Context, a batchItem[T]) (r Result[A], _ error) {
+			answer, err := b.alone(ctx, a.Item, a.Share)
+			if r.Value, r.Err = b.within(a.Share, answer, err); r.Err != nil && !isItemError(r.Err) && !errors.Is(r.Err, store.ErrCorrupt) {
 				return r, r.Err
 			}
 			return r, nil
 		})
 	}
-	outcomes, err := gather(ctx, b.q, b.method.CallEach, items, b.did, func(part []T) batchRequest[T] { return batchRequest[T]{part, share} })
+	did := func(a batchItem[T]) string { return b.did(a.Item) }
+	outcomes, err := gather(ctx, b.q, b.method.CallEach, asks, did, func(part []batchItem[T]) batchRequest[T] { return batchRequest[T]{part} })
 	if err != nil {
 		return nil, err
 	}
