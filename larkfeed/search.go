@@ -75,6 +75,8 @@ func (s service) search(r *http.Request) (any, error) {
 	q, err := s.queryOf(r)
 	if err != nil {
 		return nil, err
+	} else if sort == "top" && !s.engine.Collections(ctx).Has(likes) {
+		return nil, fmt.Errorf("%w: %s", atmirror.ErrNotKept, likes)
 	}
 	return inOneVersion(ctx, s.reader, func(isVersion4 bool) (results, error) {
 		src, after, err := s.sourceOf(ctx, q, isVersion4, cursor)

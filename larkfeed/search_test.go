@@ -2,6 +2,7 @@ package larkfeed
 
 import (
 	"encoding/json"
+	"net/http"
 	"net/url"
 	"testing"
 
@@ -80,4 +81,6 @@ func TestWhatIsNotKeptHasNoCount(t *testing.T) {
 		string(get[json.RawMessage](t, m, "/larkfeed/counts", url.Values{"post": {"p"}, "account": {"a"}, "collection": {likes, posts}})))
 	require.JSONEq(t, `{"like": null, "repost": 0, "reply": 0}`, string(get[map[string]json.RawMessage](t, m, "/larkfeed/reactions", url.Values{"post": {uri}})["totals"]))
 	require.Equal(t, "null", string(get[map[string]json.RawMessage](t, m, "/larkfeed/accounts/"+ann.DID, nil)["followers"]))
+	require.Equal(t, http.StatusOK, m.Get("/larkfeed/search?q=hello", new(json.RawMessage)))
+	require.NotEqual(t, http.StatusOK, m.Get("/larkfeed/search?q=hello&sort=top", new(json.RawMessage)), "it ranks by likes that are not kept")
 }
