@@ -68,12 +68,17 @@ func (r *repo) noteWaiting(ev *verify.Event) {
 	}
 }
 
-// madeAt returns when a revision was made, by this node's clock, or zero if it is no date.
+// madeAt returns when a revision was made, by this node's clock, or zero if that is not known.
 func (l *Leader) madeAt(rev atp.Rev) time.Time {
-	if atp.IsCounter(rev) {
+	if atp.IsCounter(rev) || l.awaitsWitness() {
 		return time.Time{}
 	}
 	return time.Now().Add(-max(l.env.Wall.Agreed().Sub(rev.Time()), 0))
+}
+
+// awaitsWitness reports whether the machine's date may be wrong, and a server is about to tell.
+func (l *Leader) awaitsWitness() bool {
+	return l.env.Wall.Heard().IsZero() && time.Since(l.clock.at) < staleness.Promised
 }
 
 // surveyStaleness is called once a second.
@@ -115,8 +120,7 @@ func (l *Leader) countUnloaded(tallies store.Tallies) (staleness.HostSample, err
 // recallBehind shows the tracker those repos of its sample that are behind already. It reads only their states.
 func (l *Leader) recallBehind() error {
 	const recalledAtOnce = 4096
-	// Their ages come from their revisions, and the machine's own date may be wrong.
-	for l.env.Wall.Heard().IsZero() && time.Since(l.clock.at) < staleness.Promised && syncx.Sleep(l.ctx, time.Second) {
+	for l.awaitsWitness() && syncx.Sleep(l.ctx, time.Second) {
 	}
 	for _, tally := range []store.Tally{store.Behind, store.Parked} {
 		for after := ""; l.ctx.Err() == nil; {

@@ -1,6 +1,9 @@
 package staleness
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // A gap names its last lost commit, and nothing names the first. But repos of one host whose gaps overlap have
 // most likely met one loss, which began after the last commit that any of them got. A repo's next commit
@@ -8,6 +11,9 @@ import "slices"
 
 // leastOverlapping gaps are taken for one loss.
 const leastOverlapping = 3
+
+// longestLoss is how long a loss can last before a sweep finds it.
+const longestLoss = 10 * time.Minute
 
 // dateGaps sets each wait's likelySince. That is at most OverdueAfter before what is known.
 func dateGaps(behind map[string]*wait) {
@@ -35,7 +41,9 @@ func dateGaps(behind map[string]*wait) {
 func dateLoss(gaps, later []*wait) {
 	onset := gaps[len(gaps)-1].Held
 	for _, w := range gaps {
-		if len(later) > 0 && later[0].Held.Before(w.since) { // The loss was over by then.
+		if w.since.Sub(onset) > longestLoss { // They were all idle, which says nothing of when the loss began.
+			continue
+		} else if len(later) > 0 && later[0].Held.Before(w.since) { // The loss was over by then.
 			continue
 		}
 		first := onset.Add(onset.Sub(w.Held))

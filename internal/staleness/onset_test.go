@@ -44,3 +44,12 @@ func TestSingleLostFramesAreNotTakenForALongLoss(t *testing.T) {
 		require.InEpsilon(t, truly, counted, 0.15, every)
 	}
 }
+
+func TestANewLossAmongIdleReposIsNotTakenForAnOldOne(t *testing.T) {
+	tracker := NewTracker(1, 0, 0, nil, at(0))
+	for i := range 5 {
+		tracker.Note(did(i), inStep, Standing{Cause: Gap, Host: "a", Rev: 1, Held: at(0).Add(-time.Duration(1+i) * time.Hour), Lacks: at(0)}, at(0))
+	}
+	require.Zero(t, tracker.Report(at(20)).Overdue)
+	require.EqualValues(t, 5, tracker.Report(at(60)).Overdue)
+}
