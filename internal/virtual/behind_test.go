@@ -39,6 +39,14 @@ func TestRelaysInTurnChild(t *testing.T) {
 func TestOneNodeBehindSeeds(t *testing.T)  { playSeeds(t, "TestOneNodeBehindChild", 1) }
 func TestAllNodesBehindSeeds(t *testing.T) { playSeeds(t, "TestAllNodesBehindChild", 1) }
 
+// With these seeds the app still has a long queue of calls for a lead that the node has given away.
+func TestABusyNodeThatGivesALeadAwaySeeds(t *testing.T) {
+	t.Parallel()
+	for i, seed := range []uint64{7000001, 63100502} {
+		playSeed(t, "TestOneNodeBehindChild", i, seed)
+	}
+}
+
 func TestOneNodeBehindChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
 		leads := overload(ctx, t, 1)

@@ -63,26 +63,31 @@ func TestSeeds(t *testing.T) { playSeeds(t, "TestChild", defaultSeeds()) }
 
 func playSeeds(t *testing.T, test string, usual int) {
 	t.Parallel()
-	count, parent := cmp.Or(*seeds, usual), t.Name()
+	count := cmp.Or(*seeds, usual)
 	for i := range count * *repeat {
-		seed := *from + uint64(i%count)
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			sample(t, i)
-			dir, err := os.MkdirTemp("", fmt.Sprint("virtual-", seed, "-")) //nolint:usetesting // It is kept if the seed fails.
-			require.NoError(t, err)
-			out, err := play(t.Context(), os.Args[0], test, seed, dir)
-			if err == nil {
-				t.Logf("%s", out)
-				require.NoError(t, os.RemoveAll(dir))
-				return
-			}
-			require.NoError(t, os.WriteFile(filepath.Join(dir, "output.txt"), out, 0o644))
-			lines := bytes.SplitAfter(out, []byte("\n"))
-			t.Fatalf("%v\n%s\nAll of it is in %s. To try again: go test ./internal/virtual -run %s -from %d -seeds 1 -repeat 10",
-				err, bytes.Join(lines[:min(len(lines), 60)], nil), dir, parent, seed)
-		})
+		playSeed(t, test, i, *from+uint64(i%count))
 	}
+}
+
+// playSeed plays the i-th case of a table.
+func playSeed(t *testing.T, test string, i int, seed uint64) {
+	parent := t.Name()
+	t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		t.Parallel()
+		sample(t, i)
+		dir, err := os.MkdirTemp("", fmt.Sprint("virtual-", seed, "-")) //nolint:usetesting // It is kept if the seed fails.
+		require.NoError(t, err)
+		out, err := play(t.Context(), os.Args[0], test, seed, dir)
+		if err == nil {
+			t.Logf("%s", out)
+			require.NoError(t, os.RemoveAll(dir))
+			return
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "output.txt"), out, 0o644))
+		lines := bytes.SplitAfter(out, []byte("\n"))
+		t.Fatalf("%v\n%s\nAll of it is in %s. To try again: go test ./internal/virtual -run %s -from %d -seeds 1 -repeat 10",
+			err, bytes.Join(lines[:min(len(lines), 60)], nil), dir, parent, seed)
+	})
 }
 
 func TestChild(t *testing.T) { playPlan(t, Draw) }
