@@ -155,6 +155,7 @@ func (h *Host) Start(witnesses ...uint64) {
 		h.introduce()
 		h.workers.Go(func() { h.every(1, h.introduce) })
 		h.workers.Go(func() { h.every(1, h.checkHealth) })
+		h.workers.Go(func() { h.every(5, h.tendSeal) })
 		h.workers.Go(h.watchFitness)
 		h.workers.Go(func() { h.every(5, h.tidy) })
 		h.workers.Go(func() { h.every(1, h.reclaim) })

@@ -48,12 +48,13 @@ type seal struct {
 
 	file    *sealFile // nil if there is none
 	writes  bool      // the cluster's version has seals
+	ended   bool      // a copy has displaced this run, so it gets no new file
 	problem error
 }
 
 // openSeal returns what the node's last seal held. It is called with the seal's lock, or before anything runs.
 func (h *Host) openSeal() (counts sealCounts, record []byte) {
-	if s := &h.seal; h.cfg.SealDir != "" && s.file == nil {
+	if s := &h.seal; h.cfg.SealDir != "" && s.file == nil && !s.ended {
 		s.file, counts, record, s.problem = openSealFile(h.cfg.SealFS, h.cfg.SealDir, h.id)
 	}
 	return counts, record
@@ -113,7 +114,24 @@ func (h *Host) saveSeal() {
 	}
 }
 
+// tendSeal makes a new file if the last has failed or gone, as when a logout empties /dev/shm. Memory has all that
+// it must say, and no write passes while the lock is held, so it is the seal that an unbroken run would have.
+func (h *Host) tendSeal() {
+	s := &h.seal
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.writes || s.file != nil && s.file.inPlace() {
+		return
+	} else if s.file != nil {
+		s.file.close()
+		s.file = nil
+	}
+	h.openSeal()
+	h.saveSeal()
+}
+
 func (h *Host) removeSeal() {
+	h.seal.ended = true
 	if f := h.seal.file; f != nil && f.file != nil {
 		f.remove()
 	}

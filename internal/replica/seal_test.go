@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -188,6 +189,78 @@ func TestABlankReplicaKeepsItsHearingThroughACrashBeforeItsFirstEntry(t *testing
 		starved.Store(nil)
 		c.shows(0, "a", "new")
 	})
+}
+
+func (m *machine) loseSeal() {
+	names, err := m.memory.List("/")
+	for _, name := range names {
+		err = errors.Join(err, m.memory.Remove(name))
+	}
+	require.NoError(m.net.t, err)
+}
+
+func TestASealThatIsDeletedUnderARunIsMadeAgain(t *testing.T) {
+	for _, scene := range []string{"idle", "written", "old disk", "displaced"} {
+		t.Run(scene, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				net, a, b, _ := sealedTrio(t)
+				old, want := b.disk(killed), "old"
+				if b.loseSeal(); scene == "displaced" {
+					run := b.up().Incarnation(b.up().ID())
+					b.up().Pin(b.up().ID(), Incarnation{Rank: run.Rank + 1, Boot: 1})
+				} else if scene != "idle" {
+					want = "new"
+					net.set(0, "a", []byte(want), a)
+				}
+				b.up().wait(10)
+				require.Empty(t, b.up().Health().Unsealed)
+				names, err := b.memory.List("/")
+				require.NoError(t, err)
+				require.Equal(t, scene == "displaced", len(names) == 0, names)
+				if crash(killed, b); scene == "old disk" {
+					b.fs = old
+					b.start()
+					neverAnswers(t, b)
+				} else if scene != "displaced" {
+					b.start()
+					b.shows(0, "a", want)
+				}
+			})
+		})
+	}
+}
+
+// As when its directory gets another owner: the open file can still be written.
+func TestASealThatIsOutOfReachIsSpoiltAndReported(t *testing.T) {
+	var barred atomic.Bool
+	memory := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if barred.Load() && op.Kind != errorfs.OpFileWriteAt && op.Kind != errorfs.OpFileClose {
+			return os.ErrPermission
+		}
+		return nil
+	}))
+	h := &Host{cfg: Config{SealDir: "/", SealFS: memory}, id: 1}
+	h.seal.writes = true
+	h.tendSeal()
+	require.NoError(t, h.whyUnsealed())
+	left := *h.seal.file
+
+	barred.Store(true)
+	h.countInSeal(&h.seal.syncs, 7)
+	require.ErrorIs(t, h.whyUnsealed(), os.ErrPermission)
+	h.tendSeal()
+	require.ErrorIs(t, h.whyUnsealed(), os.ErrPermission)
+
+	barred.Store(false)
+	_, record := left.read()
+	require.Nil(t, record, "it lacks the last sync")
+	h.tendSeal()
+	require.NoError(t, h.whyUnsealed())
+	h.closeSeal()
+	counts, record := h.openSeal()
+	defer h.closeSeal()
+	require.NotNil(t, record)
+	require.EqualValues(t, 7, counts.syncs)
 }
 
 func realMemory(t *testing.T) string {

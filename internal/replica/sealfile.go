@@ -31,6 +31,7 @@ type sealFile struct {
 	file     vfs.File // nil once it has been removed
 	identity []byte
 	writes   uint64
+	written  bool
 }
 
 func (f *sealFile) path() string { return fmt.Sprint(f.stem, f.writes, ".seal") }
@@ -106,6 +107,7 @@ func (f *sealFile) write(counts sealCounts, record []byte) error {
 	}
 	_, err := f.file.WriteAt(b, 0)
 	if err == nil {
+		f.written = true
 		before := f.path()
 		f.writes++
 		if err = f.fs.Rename(before, f.path()); err != nil {
@@ -118,12 +120,26 @@ func (f *sealFile) write(counts sealCounts, record []byte) error {
 	return err
 }
 
-// remove spoils the file too, in case it has only been moved away.
+// remove spoils the file too, in case it has only been moved away or is out of reach. Either is enough.
 func (f *sealFile) remove() {
-	_, _ = f.file.WriteAt(make([]byte, sealHeader), 0)
+	_, unspoilt := f.file.WriteAt(make([]byte, sealHeader), 0)
 	f.file.Close()
 	f.file = nil
-	must(f.fs.RemoveAll(f.path()))
+	if err := f.fs.RemoveAll(f.path()); unspoilt != nil && f.written {
+		must(err) // The run must not go on beside a seal that says less than it has acknowledged.
+	}
+}
+
+// inPlace reports whether the next start would find the file. If not, it is given up.
+func (f *sealFile) inPlace() bool {
+	if f.file == nil {
+		return false
+	}
+	_, err := f.fs.Stat(f.path())
+	if err != nil {
+		f.remove()
+	}
+	return err == nil
 }
 
 func (f *sealFile) close() {
