@@ -69,7 +69,9 @@ func (f *exclusionsFile) readRow(text string) (size int, err error) {
 	case err != nil:
 		return 0, err
 	case f.admission(cells).Admits():
-		return size, f.add(f.admission(cells), cellAt(cells, f.name), cellAt(cells, f.place))
+		return size, f.add(f.admission(cells), cellAt(cells, f.name), cellAt(cells, f.placeColumn()))
+	case looksLikeAdmission(line):
+		return 0, errors.New("this line lets somebody in, and lacks its time or the title " + placeTitle + " above that; mend it, or make it a comment with a space after the #")
 	case start[0] == '#' && f.status > 0 && f.name > 0 && strings.ContainsRune(line, f.comma):
 		return 0, errors.New("this may be a comment or an entry; delete the line or its #")
 	case start[0] == '#':
@@ -84,10 +86,37 @@ func (f *exclusionsFile) readRow(text string) (size int, err error) {
 
 // admission returns the status with which an export's row lets somebody in, if it is such a row.
 func (f *exclusionsFile) admission(cells []string) orders.Status {
-	if cellAt(cells, f.place) == "" || f.status >= len(cells) || !strings.HasPrefix(cells[f.status], "#") {
+	if cellAt(cells, f.placeColumn()) == "" || f.status >= len(cells) || !strings.HasPrefix(cells[f.status], "#") {
 		return ""
 	}
-	return orders.Status(cells[f.status][1:])
+	return orders.Status(strings.ToLower(strings.TrimRight(cells[f.status][1:], " ")))
+}
+
+// looksLikeAdmission tells such a row from a comment, whatever has become of its time and its titles.
+func looksLikeAdmission(line string) bool {
+	all := strings.FieldsFunc(line, isSeparator)
+	if len(all) < 2 || !strings.HasPrefix(all[0], "#") || !orders.Status(strings.ToLower(all[0][1:])).Admits() || !isName(all[1]) {
+		return false
+	}
+	return strings.ContainsAny(line, delimiters) || len(all) == 2 || isTime(all[2])
+}
+
+// placeColumn is an export's third while no titles say otherwise, since sorting a list moves its titles.
+func (c columns) placeColumn() int {
+	if c.place < 0 && c.status == 0 && c.name == 1 && c.count == 2 {
+		return 2
+	}
+	return c.place
+}
+
+func parsePlace(cell string) (at orders.Place, err error) {
+	err = at.UnmarshalText([]byte(strings.Replace(cell, " ", "T", 1)))
+	return at, err
+}
+
+func isTime(cell string) bool {
+	_, err := parsePlace(cell)
+	return err == nil
 }
 
 func (f *exclusionsFile) takeRow(cells []string, comma rune) error {
@@ -106,7 +135,11 @@ func (f *exclusionsFile) takeRow(cells []string, comma rune) error {
 	} else if !isStatus(status) {
 		return fmt.Errorf("%.40q is not erased, untracked or blocked, and this is no row of titles with status and name", status)
 	}
-	return f.add(orders.Status(strings.ToLower(status)), name, cellAt(cells, f.place))
+	place := cellAt(cells, f.placeColumn())
+	if f.place < 0 && !isTime(place) {
+		place = "" // It is a note.
+	}
+	return f.add(orders.Status(strings.ToLower(status)), name, place)
 }
 
 // wordJoiners lets "Ordered at" pass for ordered_at. As a column of notes it would drop every time, and every lifting.
@@ -138,7 +171,7 @@ func (f *exclusionsFile) add(status orders.Status, name, place string) (err erro
 		err = atp.CheckDID(name)
 	}
 	if err == nil && place != "" {
-		err = o.Place.UnmarshalText([]byte(strings.Replace(place, " ", "T", 1)))
+		o.Place, err = parsePlace(place)
 	}
 	f.all.Add(o)
 	return err

@@ -16,6 +16,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/strictjson"
 )
 
 // Limits on a request served by [Handler].
@@ -66,11 +67,9 @@ func (fn Handler) Within(timeout time.Duration) http.HandlerFunc {
 	}
 }
 
-// Read decodes a request's body, and refuses fields that v lacks.
+// Read decodes a request's body, which must be one value. It refuses fields that v lacks, or that are given twice.
 func Read(r *http.Request, v any) error {
-	dec := json.NewDecoder(chargedBody{r})
-	dec.DisallowUnknownFields()
-	err := dec.Decode(v)
+	err := strictjson.Read(chargedBody{r}, v)
 	if err == nil || errors.Is(err, memory.ErrBusy) {
 		return err
 	}

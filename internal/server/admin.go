@@ -30,7 +30,7 @@ func (s *Server) adminRoutes() {
 	s.json("POST /v1/identities", s.identities)
 	s.json("POST /v1/repos/track", withDIDs(s.node.Track))
 	s.json("POST /v1/repos/untrack", s.rulingOut(s.node.Untrack))
-	s.json("POST /v1/hosts/resync", s.resyncHost)
+	s.Mux.Handle("POST /v1/hosts/resync", bodiless(s.resyncHost))
 
 	s.json("GET /v1/collections", func(r *http.Request) (any, error) {
 		progress, err := s.node.Progress(r.Context())
@@ -159,6 +159,11 @@ func bodiless(fn httpjson.Handler) httpjson.Handler {
 		if _, err := io.Copy(io.Discard, r.Body); err != nil {
 			return nil, httpjson.BadRequest("the request's body: %v", err)
 		}
+		for name, values := range r.URL.Query() {
+			if len(values) > 1 {
+				return nil, httpjson.BadRequest("an order takes one %.40q, not %d: make a request for each", name, len(values))
+			}
+		}
 		return fn(r)
 	})
 }
@@ -185,6 +190,8 @@ func withDIDs(fn func(context.Context, []string) error) httpjson.Handler {
 		var body didList
 		if err := httpjson.Read(r, &body); err != nil {
 			return nil, err
+		} else if body.DIDs == nil {
+			return nil, httpjson.BadRequest(`name the accounts like {"dids": ["did:plc:..."]}`)
 		}
 		return okReply, fn(r.Context(), body.DIDs)
 	}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -9,6 +8,7 @@ import (
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/cluster/peer"
 	"github.com/larkfeed/atmirror/internal/engine"
+	"github.com/larkfeed/atmirror/internal/strictjson"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -31,9 +31,7 @@ func (s *Server) recoverShards() http.HandlerFunc {
 }
 
 func readRecovery(body io.Reader) (order engine.Recovery, _ error) {
-	dec := json.NewDecoder(body)
-	dec.DisallowUnknownFields()
-	err := dec.Decode(&order)
+	err := strictjson.Read(body, &order)
 	if _, tooLong := errors.AsType[*http.MaxBytesError](err); tooLong {
 		return order, httpjson.BadRequest("the list of exclusions is too long: leave out its #added lines, and track those accounts afterwards")
 	} else if err != nil {
