@@ -27,6 +27,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/server"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/tap"
+	"github.com/larkfeed/atmirror/internal/usage"
 )
 
 // DefaultListen is where a node serves HTTP unless told otherwise.
@@ -191,7 +192,7 @@ func (c Config) Validate() error {
 	}
 	var errs []error
 	for _, relay := range c.Relays {
-		errs = append(errs, checkURL("relay", relay, "https", "http", "wss", "ws"))
+		errs = append(errs, checkOrigin("relay", relay, "https", "http", "wss", "ws"))
 	}
 	errs = append(errs, checkURL("PLC directory", c.PLC, "https", "http"))
 	if c.PLCExport != "" {
@@ -204,7 +205,10 @@ func (c Config) Validate() error {
 		errs = append(errs, routes.CheckPublic(c.access()))
 	}
 	if c.SeedFrom != "" {
-		errs = append(errs, checkURL("mirror to seed from", c.SeedFrom, "https", "http"))
+		errs = append(errs, checkOrigin("mirror to seed from", c.SeedFrom, "https", "http"))
+	}
+	if u, err := url.Parse(c.TapWebhook); err == nil && u.User != nil { // Without a login, its path may have an @.
+		errs = append(errs, usage.CheckLogin(c.TapWebhook, usage.HTTP))
 	}
 	if _, err := netip.ParseAddrPort(c.DNS); err != nil && c.DNS != "" {
 		errs = append(errs, errors.New("the DNS server needs an IP address and a port, like 10.0.0.2:53"))
@@ -242,8 +246,18 @@ func checkURL(what, text string, schemes ...string) error {
 	switch u, err := url.Parse(text); {
 	case err != nil || u.Hostname() == "" || !slices.Contains(schemes, u.Scheme):
 		return fmt.Errorf("the %s needs a URL with its scheme, like https://example.com", what)
-	case u.User != nil:
+	case u.User != nil || usage.CheckLogin(text, usage.HTTP) != nil:
 		return fmt.Errorf("the URL of the %s cannot carry a user or password", what)
+	}
+	return nil
+}
+
+// checkOrigin is checkURL for one that may have nothing after its port.
+func checkOrigin(what, text string, schemes ...string) error {
+	if err := checkURL(what, text, schemes...); err != nil {
+		return err
+	} else if u, _ := url.Parse(text); u.Path != "" && u.Path != "/" || u.RawQuery != "" || u.Fragment != "" {
+		return fmt.Errorf("the URL of the %s must be only a scheme, a name and a port", what)
 	}
 	return nil
 }
@@ -308,7 +322,9 @@ func Start(ctx context.Context, cfg Config) (*Engine, error) {
 		return node.Close()
 	})
 	if cfg.Routes != nil {
-		cfg.Routes(srv.Mux.Apps, e)
+		if err := srv.Mux.AddApps(func(mux *http.ServeMux) { cfg.Routes(mux, e) }); err != nil {
+			return nil, errors.Join(err, e.Close())
+		}
 	}
 	listener.Serve(srv)
 	channel.StartWebhook()

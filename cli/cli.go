@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"regexp"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -25,6 +26,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/usage"
 )
 
 // Program describes a binary.
@@ -77,6 +79,8 @@ type commands struct {
 // usageError is a mistake in the command line or the settings.
 type usageError struct{ error }
 
+func (e usageError) Unwrap() error { return e.error }
+
 // Main runs the program with the process's arguments, and exits: with 2 after a
 // mistake in them, and 1 after any other failure. The first SIGINT or SIGTERM
 // stops it gracefully, and a second at once.
@@ -98,14 +102,12 @@ func Main(p Program) {
 // logOutput tells the log's writer from the results', which is a plain io.Writer.
 type logOutput struct{ io.Writer }
 
-// Run runs one command. Results go to stdout, and logs to stderr.
-func (p Program) Run(ctx context.Context, args []string, stdout, stderr io.Writer) error {
-	var helped bool
+func (p Program) parser(ctx context.Context, stdout, stderr io.Writer, exit func(int)) (*kong.Kong, error) {
 	options := []kong.Option{
 		kong.Name(p.Name),
 		kong.Description(p.Description),
 		kong.Writers(stdout, stderr),
-		kong.Exit(func(int) { helped = true }),
+		kong.Exit(exit),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.PostBuild(bindVariables),
 		kong.ValueFormatter(helpWithVariable),
@@ -118,7 +120,13 @@ func (p Program) Run(ctx context.Context, args []string, stdout, stderr io.Write
 	for _, c := range p.Commands {
 		options = append(options, kong.DynamicCommand(c.Name, c.Help, "", c.Flags))
 	}
-	parser, err := kong.New(&commands{}, options...)
+	return kong.New(&commands{}, options...)
+}
+
+// Run runs one command. Results go to stdout, and logs to stderr.
+func (p Program) Run(ctx context.Context, args []string, stdout, stderr io.Writer) error {
+	var helped bool
+	parser, err := p.parser(ctx, stdout, stderr, func(int) { helped = true })
 	if err != nil {
 		return err
 	}
@@ -129,7 +137,13 @@ func (p Program) Run(ctx context.Context, args []string, stdout, stderr io.Write
 	case err != nil:
 		return usageError{explainParseError(p.Name, args, err)}
 	}
-	return parsed.Run()
+	if err := checkRepeats(parsed); err != nil {
+		return usageError{err}
+	}
+	if err = parsed.Run(); usage.IsMistake(err) {
+		return usageError{err}
+	}
+	return err
 }
 
 // spelledOut turns "help run" into "run --help", and "version" into "--version".
@@ -151,12 +165,17 @@ func version() string {
 	return "(unknown)"
 }
 
+var secretFlag = regexp.MustCompile(`^--(.*password|.*secret|database|tap-webhook)$`)
+
 func explainParseError(program string, args []string, err error) error {
 	if e, ok := errors.AsType[configError](err); ok {
 		return e // Kong would blame whichever flag it was resolving.
 	}
 	for _, arg := range args {
 		flag, _, _ := strings.Cut(arg, "=")
+		if secretFlag.MatchString(flag) && (strings.HasPrefix(err.Error(), flag+":") || strings.HasPrefix(err.Error(), "unexpected argument")) {
+			return fmt.Errorf("an argument is out of place, and is not shown since it may be a part of %s: write %[1]s='TEXT', or use its variable", flag)
+		}
 		if tap := explainTapSetting(strings.TrimPrefix(flag, "--")); tap != nil && strings.HasPrefix(err.Error(), "unknown flag "+flag) {
 			err = tap
 		}

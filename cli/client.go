@@ -8,7 +8,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/nodeapi"
@@ -17,23 +21,46 @@ import (
 
 // client holds the flags of a command that talks to a running node.
 type client struct {
-	Node     string `group:"Connection" default:"${listen}" placeholder:"ADDR" help:"HTTP address or URL of any node (default ${default})."`
-	Password string `group:"Connection" placeholder:"TEXT" help:"The node's password. Prefer the variable."`
+	Node     nodeNames `group:"Connection" default:"${listen}" placeholder:"ADDR" help:"HTTP address or URL of any node (default ${default})."`
+	Password string    `group:"Connection" placeholder:"TEXT" help:"The node's password. Prefer the variable."`
 }
+
+// nodeNames has all that --node names, with commas between them. Only a command that follows a feed takes several.
+type nodeNames string
+
+func (n *nodeNames) Decode(ctx *kong.DecodeContext) error {
+	var more string
+	err := ctx.Scan.PopValueInto("address", &more)
+	*n = nodeNames(strings.Join(slices.Compact(append(n.list(), nodeNames(more).list()...)), ","))
+	return err
+}
+
+func (n nodeNames) list() []string { return trimmed(strings.Split(string(n), ",")) }
+
+// sameRequest follows no redirect that turns an order into a GET, whose answer would pass for the order's.
+var sameRequest = &http.Client{CheckRedirect: func(next *http.Request, before []*http.Request) error {
+	if next.Method != before[0].Method || len(before) > 10 {
+		return http.ErrUseLastResponse
+	}
+	return nil
+}}
 
 // open returns the body of a successful reply. in, unless nil, is sent as JSON.
 func (c client) open(ctx context.Context, method, path string, in any) (io.ReadCloser, error) {
+	if len(c.Node.list()) > 1 {
+		return nil, usageError{errors.New("--node: this command takes one node, and not a list")}
+	}
 	var body bytes.Buffer
 	if in != nil {
 		if err := json.NewEncoder(&body).Encode(in); err != nil {
 			return nil, err
 		}
 	}
-	req, err := nodeapi.NewRequest(ctx, method, c.Node, path, c.Password, &body)
+	req, err := nodeapi.NewRequest(ctx, method, string(c.Node), path, c.Password, &body)
 	if err != nil {
 		return nil, usageError{fmt.Errorf("--node: %w", err)}
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := sameRequest.Do(req)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from %s; is a node running there? Name another with --node: %w", req.URL.Host, errors.Unwrap(err))
 	}
@@ -85,6 +112,10 @@ func (c client) await(ctx context.Context, method, path string, in, out any) err
 	}
 	defer body.Close()
 	if out == nil {
+		var reply struct{ Status string }
+		if err := json.NewDecoder(body).Decode(&reply); err != nil || reply.Status != "ok" {
+			return errors.Join(fmt.Errorf("%s has not confirmed that; is it a node's HTTP address?", c.Node), err)
+		}
 		return nil
 	}
 	return json.NewDecoder(body).Decode(out)

@@ -76,6 +76,20 @@ func helpWithVariable(v *kong.Value) string {
 	return v.Help
 }
 
+// checkRepeats refuses two files for one flag. Only the last would be read, and the orders in the other dropped.
+func checkRepeats(parsed *kong.Context) error {
+	seen := map[*kong.Flag]bool{}
+	for _, step := range parsed.Path {
+		if flag := step.Flag; flag != nil && !step.Resolved && flag.PlaceHolder == "FILE" && !flag.IsSlice() {
+			if seen[flag] {
+				return fmt.Errorf("--%s takes one file, and is given twice: put their lines into one", flag.Name)
+			}
+			seen[flag] = true
+		}
+	}
+	return nil
+}
+
 // configError is a fault in the config file as a whole.
 type configError struct{ error }
 
@@ -99,14 +113,14 @@ func (c *configFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (
 		}
 	}
 	value := c.values[flag.Name]
-	if value == nil && flag.Name == "node" && !standIn {
+	if (value == nil || value == "") && flag.Name == "node" && !standIn {
 		value = c.values["listen"] // A node's own file also says where to find it.
 	}
 	switch v := value.(type) {
 	case nil:
 		return nil, nil
 	case []any:
-		if !flag.IsSlice() {
+		if !flag.IsSlice() && flag.Name != "node" {
 			return nil, configError{fmt.Errorf("%s: %s takes one value, not a list", c.path, flag.Name)}
 		}
 		items := make([]string, len(v))

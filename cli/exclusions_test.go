@@ -253,7 +253,7 @@ func TestAMistypedDIDIsRefusedAndOneThatGotInCanBeRemoved(t *testing.T) {
 	t.Parallel()
 	network := sim.Config{Seed: 5, Repos: sim.ReposConfig{Count: 1, MaxRecords: 10}}
 	m := mirrortest.Start(t, network, atmirror.Config{Shards: 1})
-	node, short, key, capitals := client{Node: m.Addr()}, alice[:20], "did:key:z6Mk", "did:plc:"+strings.ToUpper(alice[8:])
+	node, short, key, capitals := client{Node: nodeNames(m.Addr())}, alice[:20], "did:key:z6Mk", "did:plc:"+strings.ToUpper(alice[8:])
 	export := func() string {
 		var out bytes.Buffer
 		require.NoError(t, Program{}.Run(t.Context(), []string{"exclusions", "export", "--node", m.Addr()}, &out, io.Discard))
@@ -278,7 +278,7 @@ func TestAMistypedDIDIsRefusedAndOneThatGotInCanBeRemoved(t *testing.T) {
 
 	// The mirror has repos of these names, so orders about them are taken.
 	more := map[string][]string{"erased": {alice}, "untracked": {short}, "blocked": {capitals, short}}
-	require.NoError(t, client{Node: m.Addr()}.call(t.Context(), http.MethodPost, "/v1/exclusions", more, nil))
+	require.NoError(t, client{Node: nodeNames(m.Addr())}.call(t.Context(), http.MethodPost, "/v1/exclusions", more, nil))
 	require.ElementsMatch(t, strings.Split(old+"untracked,"+short+"\n", "\n"), strings.Split(export(), "\n"))
 
 	fails(t, "is mistyped", "unhide", short+"a", "--node", m.Addr())

@@ -38,11 +38,11 @@ const (
 type exportCmd struct {
 	client
 	Dir      string   `arg:"" help:"The directory to create, or a new folder like s3://bucket/export."`
-	Only     []string `placeholder:"NSID" help:"Write only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
-	Consumer string   `placeholder:"NAME" help:"Leave a new consumer of this name, whose feed goes on exactly from the export. With --follow it is the folder's own (default lake)."`
-	Detail   string   `default:"full" enum:"full,new" help:"That consumer's detail: full (default) or new."`
-	Workers  int      `placeholder:"N" help:"How many files to write at once (default: one for each core, or 1 with --follow)."`
-	Zstd     bool     `help:"Compress with zstd and not Snappy, for smaller files that take longer."`
+	Only     []string `group:"Export" placeholder:"NSID" help:"Write only these collections, like app.bsky.feed.post,app.bsky.graph.*"`
+	Consumer string   `group:"Export" placeholder:"NAME" help:"Leave a new consumer of this name, whose feed goes on exactly from the export. With --follow it is the folder's own (default lake)."`
+	Detail   string   `group:"Export" default:"full" enum:"full,new" help:"That consumer's detail: full (default) or new."`
+	Workers  int      `group:"Export" placeholder:"N" help:"How many files to write at once (default: one for each core, or 1 with --follow)."`
+	Zstd     bool     `group:"Export" help:"Compress with zstd and not Snappy, for smaller files that take longer."`
 	followFlags
 }
 

@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/client/lake"
@@ -36,7 +35,7 @@ func (c *exportCmd) follow(ctx context.Context, out io.Writer, logs logOutput) e
 		return err
 	}
 	return lake.Sink{
-		Folder: folder, Nodes: trimmed(strings.Split(c.Node, ",")), Password: c.Password, Consumer: cmp.Or(c.Consumer, "lake"), Collections: trimmed(c.Only),
+		Folder: folder, Nodes: c.Node.list(), Password: c.Password, Consumer: cmp.Or(c.Consumer, "lake"), Collections: trimmed(c.Only),
 		Workers: c.Workers, Every: c.Every, Keep: c.Keep, Zstd: c.Zstd, Logger: slog.New(slog.NewTextHandler(logs, nil)),
 	}.Run(ctx)
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/larkfeed/atmirror/client/internal/sink"
 	"github.com/larkfeed/atmirror/internal/nodeapi"
+	"github.com/larkfeed/atmirror/internal/usage"
 )
 
 const (
@@ -62,7 +63,9 @@ func newDatabase(address string) (*database, error) {
 	u, err := url.Parse(address)
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.RawQuery != "" {
 		// The library's message quotes the address, which may hold a password.
-		return nil, errors.New("the database must be named like http://user:password@host:8123/name")
+		return nil, usage.Mistake(errors.New("the database must be named like http://user:password@host:8123/name"))
+	} else if err := usage.CheckLogin(address, usage.HTTP); err != nil {
+		return nil, err
 	}
 	return &database{
 		server: url.URL{Scheme: u.Scheme, Host: u.Host, Path: "/"}, user: u.User, name: cmp.Or(strings.Trim(u.Path, "/"), "default"),

@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +27,7 @@ import (
 
 	"github.com/larkfeed/atmirror/client"
 	"github.com/larkfeed/atmirror/client/internal/sink"
+	"github.com/larkfeed/atmirror/internal/usage"
 )
 
 const connectTimeout = 10 * time.Second
@@ -72,10 +74,9 @@ func (s Sink) Run(ctx context.Context) error {
 	if s.Apply == nil {
 		return errors.New("a sink needs Apply")
 	}
-	cfg, err := pgx.ParseConfig(s.Database)
+	cfg, err := parseDatabase(s.Database)
 	if err != nil {
-		// The library's message quotes the string, which may hold a password.
-		return errors.New("the database must be named like postgres://user:password@host:5432/name")
+		return err
 	}
 	cfg.ConnectTimeout = cmp.Or(cfg.ConnectTimeout, connectTimeout)
 	cfg.DialFunc = sink.WatchfulDialer(cfg.ConnectTimeout).DialContext
@@ -89,6 +90,31 @@ func (s Sink) Run(ctx context.Context) error {
 		conflicted = isConflict(err)
 		return committed, err
 	})
+}
+
+var settingName = regexp.MustCompile(`^[\w.$]+$`)
+
+// parseDatabase refuses a string in which a part of the password may have been read as something else, since errors name all else.
+// It never quotes the string, as the library does.
+func parseDatabase(text string) (*pgx.ConnConfig, error) {
+	misnamed := usage.Mistake(errors.New("the database must be named like postgres://user:password@host:5432/name"))
+	cfg, err := pgx.ParseConfig(text)
+	if err != nil {
+		return nil, misnamed
+	} else if strings.HasPrefix(text, "postgres") && usage.CheckLogin(text, usage.Postgres) != nil {
+		return nil, usage.ErrUnescaped
+	}
+	for _, to := range append(slices.Clone(cfg.Fallbacks), &pgconn.FallbackConfig{Host: cfg.Host}) {
+		if !strings.HasPrefix(to.Host, "/") && strings.Contains(to.Host, "@") {
+			return nil, usage.ErrUnescaped
+		}
+	}
+	for name := range cfg.RuntimeParams {
+		if !settingName.MatchString(name) { // as after password=two words
+			return nil, misnamed
+		}
+	}
+	return cfg, nil
 }
 
 // The SQLSTATEs of mistakes that get an explanation.

@@ -22,6 +22,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/sched"
+	"github.com/larkfeed/atmirror/internal/usage"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -181,6 +182,9 @@ func (cfg *Config) check() error {
 	case !cfg.listens() && (len(cfg.Join) > 0 || cfg.Advertise != ""):
 		return errors.New("--join and --advertise need --peer-listen, the address where this node listens to the others")
 	}
+	if _, _, err := net.SplitHostPort(cfg.PeerListen); err != nil && cfg.PeerListen != "" {
+		return fmt.Errorf("--peer-listen: %q is not a host and port, such as 10.0.0.1:2481", cfg.PeerListen)
+	}
 	for _, addr := range cfg.Join {
 		if err := checkAddr(addr); err != nil {
 			return fmt.Errorf("--join: %w", err)
@@ -216,7 +220,7 @@ func (cfg *Config) listen() (l net.Listener, addr string, err error) {
 	}
 	if err := checkAddr(addr); err != nil {
 		_ = l.Close()
-		return nil, "", fmt.Errorf("%w: set --advertise to the address at which the other nodes reach this one", err)
+		return nil, "", usage.Mistake(fmt.Errorf("%w: set --advertise to the address at which the other nodes reach this one", err))
 	}
 	return l, addr, nil
 }
@@ -224,11 +228,11 @@ func (cfg *Config) listen() (l net.Listener, addr string, err error) {
 // fits checks the settings that must agree with the cluster's.
 func (cfg *Config) fits(shards, replicas int, whose string) error {
 	if cfg.Shards != 0 && shards != 0 && cfg.Shards != shards {
-		return fmt.Errorf("this node is set to %d shards, but %s has %d, and the count is fixed for a cluster's life: drop --shards or make it %[3]d",
-			cfg.Shards, whose, shards)
+		return usage.Mistake(fmt.Errorf("this node is set to %d shards, but %s has %d, and the count is fixed for a cluster's life: drop --shards or make it %[3]d",
+			cfg.Shards, whose, shards))
 	}
 	if cfg.Replicas != 0 && replicas != 0 && cfg.Replicas != replicas {
-		return fmt.Errorf("this node is set to %d replicas, but %s has %d: drop the setting or make it %[3]d", cfg.Replicas, whose, replicas)
+		return usage.Mistake(fmt.Errorf("this node is set to %d replicas, but %s has %d: drop the setting or make it %[3]d", cfg.Replicas, whose, replicas))
 	}
 	return nil
 }

@@ -13,6 +13,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larkfeed/atmirror/internal/usage"
 )
 
 // Folder is one that a node keeps under its directory.
@@ -83,7 +85,7 @@ func Check(fsys vfs.FS, dir string) error {
 }
 
 func errForeign(folder, name string) error {
-	return fmt.Errorf("%s holds files that are not a node's, such as %q: give the node a directory of its own", folder, name)
+	return usage.Mistake(fmt.Errorf("%s holds files that are not a node's, such as %q: give the node a directory of its own", folder, name))
 }
 
 func beginsStore(name string) bool { return name == "LOCK" || strings.HasPrefix(name, "MANIFEST-") }

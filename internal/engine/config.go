@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard"
+	"github.com/larkfeed/atmirror/internal/usage"
 )
 
 // tempDirName is emptied at every start, so it is a name that a user's own directory will not have.
@@ -33,7 +34,8 @@ func checkName(what, name string) error {
 }
 
 // env checks the configuration, and returns what shards need of it.
-func (c *Config) env() (*shard.Env, error) {
+func (c *Config) env() (_ *shard.Env, err error) {
+	defer func() { err = usage.Mistake(err) }()
 	switch {
 	case c.Dir == "":
 		return nil, errors.New("no data directory is set")

@@ -10,6 +10,8 @@ import (
 	"io"
 	"net/http"
 	"strings"
+
+	"github.com/larkfeed/atmirror/internal/usage"
 )
 
 // AdminUser is the one user name of Basic authentication.
@@ -18,7 +20,7 @@ const AdminUser = "admin"
 const maxRefusalBytes = 64 << 10
 
 // The text is not quoted, since it may hold a password.
-var errNodeName = errors.New("a node is named like 127.0.0.1:2480 or https://mirror.example.com")
+var errNodeName = usage.Mistake(errors.New("a node is named like 127.0.0.1:2480 or https://mirror.example.com"))
 
 // NewRequest makes a request to a node that is given as HOST:PORT or as a URL. It
 // fails only if the node is not named that way.
@@ -27,7 +29,8 @@ func NewRequest(ctx context.Context, method, node, path, password string, body i
 		node = "http://" + node
 	}
 	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(node, "/")+path, body)
-	if err != nil || req.URL.Host == "" || req.URL.User != nil || req.URL.Scheme != "http" && req.URL.Scheme != "https" {
+	// After a ? or a #, the path would not be one.
+	if err != nil || strings.ContainsAny(node, "@?#") || req.URL.Host == "" || req.URL.Scheme != "http" && req.URL.Scheme != "https" {
 		return nil, errNodeName
 	}
 	if password != "" {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -41,6 +42,7 @@ var tapRoutes = func() *http.ServeMux {
 
 const (
 	protocolPath = "/xrpc/"
+	otherMethods = protocolPath + "{method}"
 	sharedFiles  = "GET /ui/"
 )
 
@@ -70,14 +72,14 @@ func (a Access) Validate() error {
 }
 
 // granted returns the level of a request's credentials on its route. The read password goes with any
-// user name, so that it works in every client that logs in as the admin.
-func (a Access) granted(r *http.Request) level {
+// user name, so that it works in every client that logs in as the admin. byApp says that an app's handler will answer.
+func (a Access) granted(r *http.Request, byApp bool) level {
 	switch user, password, _ := r.BasicAuth(); {
 	case a.Password == "" || equalSecrets(user+":"+password, nodeapi.AdminUser+":"+a.Password):
 		return admin
 	case a.ReadPassword != "" && equalSecrets(password, a.ReadPassword): // Even if Tap's is the same.
 		return reader
-	case a.TapPassword != "" && equalSecrets(user+":"+password, nodeapi.AdminUser+":"+a.TapPassword) && isTaps(r):
+	case a.TapPassword != "" && equalSecrets(user+":"+password, nodeapi.AdminUser+":"+a.TapPassword) && isTaps(r) && !byApp:
 		return admin
 	}
 	return anyone
@@ -123,9 +125,42 @@ func (m *Mux) HandleFunc(pattern string, h func(http.ResponseWriter, *http.Reque
 	m.Handle(pattern, http.HandlerFunc(h))
 }
 
+// route returns what answers a request. The answer to unknown methods has no pattern in the router, where it would clash with an app's "GET /".
+func (m *Mux) route(r *http.Request) (h http.Handler, pattern string) {
+	h, pattern = m.Apps.Handler(r)
+	method, ok := strings.CutPrefix(r.URL.EscapedPath(), protocolPath)
+	if at := pattern[strings.LastIndexAny(pattern, " \t")+1:]; ok && method != "" && !strings.Contains(method, "/") &&
+		(at == "" || at[0] == '/' && !strings.HasPrefix(at, protocolPath)) {
+		return unknownMethod, otherMethods
+	}
+	return h, pattern
+}
+
+// byApp reports whether one of an app's handlers answers a request.
+func (m *Mux) byApp(r *http.Request) bool {
+	_, pattern := m.route(r)
+	return pattern != "" && pattern != otherMethods && !slices.Contains(m.own, pattern)
+}
+
+// AddApps lets add register an app's routes. The router panics at a pattern that it cannot take, and that becomes an error.
+func (m *Mux) AddApps(add func(*http.ServeMux)) (err error) {
+	defer func() {
+		cause := recover()
+		if refusal, ok := cause.(error); ok && refusedPattern.MatchString(refusal.Error()) {
+			err = fmt.Errorf("an app's route cannot be added; give it a path of its own, like /myapp/: %w", refusal)
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	add(m.Apps)
+	return nil
+}
+
+var refusedPattern = regexp.MustCompile(`^(pattern|parsing) "`)
+
 // needs returns the level that a request's route asks for.
 func (m *Mux) needs(a Access, r *http.Request) level {
-	h, pattern := m.Apps.Handler(r)
+	h, pattern := m.route(r)
 	_, marked := h.(ReadOnly)
 	switch {
 	case pattern == sharedFiles && len(a.Public) > 0:

@@ -48,11 +48,11 @@ func startGuarded(t *testing.T, public ...string) (m *mirrortest.Mirror, pattern
 		Password: "root", ReadPassword: "look", TapPassword: "tap", Public: public,
 		Routes: func(mux *http.ServeMux, _ *atmirror.Engine) {
 			ok := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
-			for _, pattern := range []string{"GET /app/", "POST /app/write", "GET /apple", "GET /{name}"} {
+			for _, pattern := range []string{"GET /app/", "POST /app/write", "GET /apple", "GET /{name}", "GET /stats/mine", "GET /info/mine", "GET /resolve/mine"} {
 				mux.Handle(pattern, ok)
 			}
 			mux.Handle("POST /app/read", atmirror.ReadOnly(ok))
-			patterns = patternsIn(reflect.ValueOf(mux))
+			patterns = append(patternsIn(reflect.ValueOf(mux)), "/xrpc/{method}")
 		},
 	})
 	return m, patterns
@@ -83,7 +83,7 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 		"GET /xrpc/com.atproto.repo.describeRepo", "GET /xrpc/com.atproto.identity.resolveHandle", "GET /xrpc/com.atproto.label.queryLabels",
 		"GET /xrpc/com.atproto.sync.listReposByCollection", "GET /xrpc/network.bsky.jetstream.subscribeEvents", "GET /xrpc/network.bsky.jetstream.getZstdDictionary",
 	}
-	app, otherApp, files := []string{"GET /app/", "POST /app/read"}, []string{"GET /apple", "GET /{name}"}, []string{"GET /ui/"}
+	app, otherApp, files := []string{"GET /app/", "POST /app/read"}, []string{"GET /apple", "GET /{name}", "GET /stats/mine", "GET /info/mine", "GET /resolve/mine"}, []string{"GET /ui/"}
 	stream := []string{"GET /subscribe"}
 	taps := []string{"GET /channel", "POST /repos/add", "POST /repos/remove", "GET /resolve/{did}", "GET /info/{did}", "GET /stats/{name}", "GET /health"}
 	reads := slices.Concat(protocol, stream, app, otherApp, files, []string{
@@ -182,4 +182,39 @@ func TestTheReadPasswordSeedsAMirror(t *testing.T) {
 		require.True(c, repo.Loaded)
 	})
 	require.Equal(t, exports, seed.Net.Stats().Exports)
+}
+
+func TestAnAppMayServeTheRoot(t *testing.T) {
+	t.Parallel()
+	m := mirrortest.Start(t, mirrortest.Small(8, 0), atmirror.Config{Password: "root", Routes: func(mux *http.ServeMux, _ *atmirror.Engine) {
+		for _, pattern := range []string{"GET /", "POST /xrpc/com.example.own", "app.test/"} {
+			mux.HandleFunc(pattern, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
+		}
+	}})
+	for request, want := range map[string]int{
+		"GET /": 418, "GET /about": 418, "POST /xrpc/com.example.own": 418, "GET /v1/hosts": 200,
+		"GET /xrpc/com.example.other": 501, "POST /xrpc/com.atproto.repo.createRecord": 501, "POST /xrpc/com.atproto.repo.getRecord": 501,
+	} {
+		method, path, _ := strings.Cut(request, " ")
+		code, _ := ask(t, method, m.URL+path, "admin:root")
+		require.Equal(t, want, code, request)
+	}
+	probe, err := http.NewRequestWithContext(t.Context(), http.MethodGet, m.URL+"/readyz", nil)
+	require.NoError(t, err)
+	probe.Host = "app.test"
+	resp, err := http.DefaultClient.Do(probe)
+	require.NoError(t, err)
+	resp.Body.Close()
+	require.Equal(t, http.StatusUnauthorized, resp.StatusCode, "a probe's path opens nothing of an app's")
+}
+
+func TestARouteThatClashesFailsTheStart(t *testing.T) {
+	t.Parallel()
+	cfg := atmirror.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", Shards: 1, Relays: []string{"http://127.0.0.1:1"}, PLC: "http://127.0.0.1:1", Logger: slog.New(slog.DiscardHandler)}
+	for _, pattern := range []string{"GET /health", "GET /{user}/posts", "GET no/{path"} {
+		cfg.Routes = func(mux *http.ServeMux, _ *atmirror.Engine) { mux.Handle(pattern, http.NotFoundHandler()) }
+		_, err := atmirror.Start(t.Context(), cfg) // The last one has let go of the directory.
+		require.ErrorContains(t, err, "give it a path of its own")
+		require.ErrorContains(t, err, pattern)
+	}
 }

@@ -20,6 +20,8 @@ import (
 type guard struct {
 	access Access
 	needs  func(Access, *http.Request) level
+	// apps, unless nil, has routes of an app. Those may lie under the paths of Tap and of the probes.
+	apps *Mux
 	// strangers serves those who come to a public route without a password, and known all others.
 	strangers, known http.Handler
 }
@@ -40,7 +42,8 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}
-	needed, granted := g.needs(g.access, r), g.access.granted(r)
+	byApp := g.apps != nil && (isProbe(r) || g.access.TapPassword != "") && g.apps.byApp(r)
+	needed, granted := g.needs(g.access, r), g.access.granted(r, byApp)
 	if needed == anyone {
 		h.Set("Access-Control-Allow-Origin", "*")
 		h.Set("Access-Control-Expose-Headers", "*")
@@ -53,7 +56,7 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		forbid(w, "requests from a page on another origin are refused")
 	case g.access.Password == "" && !loopbackName(r.Host):
 		forbid(w, "without a password this node answers only to localhost; set ATMIRROR_PASSWORD to reach it by another name")
-	case granted >= needed || isProbe(r):
+	case granted >= needed || isProbe(r) && (!byApp || r.URL.Path == "/healthz"): // The listener answers that itself.
 		g.known.ServeHTTP(w, r)
 	case granted == reader:
 		forbid(w, "the read password does not allow this; it needs the password of the user admin")

@@ -1,14 +1,19 @@
 package server
 
 import (
+	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/machine"
+	"github.com/larkfeed/atmirror/internal/memnet"
 )
 
 func TestGuard(t *testing.T) {
@@ -73,4 +78,22 @@ func TestListen(t *testing.T) {
 		resp.Body.Close()
 		require.Equal(t, want, resp.StatusCode, "%s while starting", path)
 	}
+}
+
+func TestARefusedRequestIsNotAwaitedForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := memnet.New(memnet.Config{}).Process(0)
+		l, err := Listen(network, "127.0.0.1:0", Access{Password: "root"}, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		defer l.Close()
+		near, err := network.Dial(t.Context(), &net.Dialer{}, l.Addr().String())
+		require.NoError(t, err)
+		defer near.Close()
+		require.NoError(t, near.SetDeadline(time.Now().Add(2*headPatience)))
+		_, err = io.WriteString(near, "POST /v1/repos/erase HTTP/1.1\r\nHost: a\r\nContent-Length: 100\r\n\r\n{")
+		require.NoError(t, err)
+		reply, err := io.ReadAll(near)
+		require.NoError(t, err)
+		require.Contains(t, string(reply), "401 Unauthorized")
+	})
 }

@@ -16,10 +16,15 @@ import (
 	"github.com/larkfeed/atmirror/internal/machine"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/usage"
 )
 
-// stopPatience is how long running requests get to finish.
-const stopPatience = 2 * time.Second
+const (
+	// stopPatience is how long running requests get to finish.
+	stopPatience = 2 * time.Second
+	// headPatience is for a request's headers, and for the body of one that is refused.
+	headPatience = 10 * time.Second
+)
 
 // Listener is a node's HTTP port. It opens before the engine starts, so that a
 // busy port is reported at once and probes are answered during a long start.
@@ -40,11 +45,13 @@ type Listener struct {
 // Listen binds addr. An address beyond loopback needs a password.
 func Listen(network machine.Network, addr string, access Access, logger *slog.Logger) (*Listener, error) {
 	tcp, err := net.ResolveTCPAddr("tcp", addr)
-	if err != nil {
-		return nil, fmt.Errorf("the listen address must be HOST:PORT, like 127.0.0.1:2480: %w", err)
+	if lookup, ok := errors.AsType[*net.DNSError](err); ok && !lookup.IsNotFound {
+		return nil, err
+	} else if err != nil {
+		return nil, usage.Mistake(fmt.Errorf("the listen address must be HOST:PORT, like 127.0.0.1:2480: %w", err))
 	}
 	if access.Password == "" && !tcp.IP.IsLoopback() {
-		return nil, fmt.Errorf("listening on %s would open this node to other machines: set ATMIRROR_PASSWORD, or listen on 127.0.0.1:%d", addr, tcp.Port)
+		return nil, usage.Mistake(fmt.Errorf("listening on %s would open this node to other machines: set ATMIRROR_PASSWORD, or listen on 127.0.0.1:%d", addr, tcp.Port))
 	}
 	socket, err := network.Listen(tcp.String())
 	if err != nil {
@@ -58,11 +65,11 @@ func Listen(network machine.Network, addr string, access Access, logger *slog.Lo
 	l := &Listener{addr: socket.Addr(), cancel: cancel, access: access, conns: newConnections(files.Clients, memory.Clients), crowded: coresCrowded}
 	l.route(needsWhileStarting, http.HandlerFunc(notServing))
 	l.http = &http.Server{
-		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { l.guard.Load().ServeHTTP(w, r) }),
+		Handler:           http.HandlerFunc(l.serve),
 		ConnContext:       withConn,
 		ConnState:         noteTakeover,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ReadHeaderTimeout: 10 * time.Second,
+		ReadHeaderTimeout: headPatience,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
@@ -72,6 +79,13 @@ func Listen(network machine.Network, addr string, access Access, logger *slog.Lo
 		}
 	}()
 	return l, nil
+}
+
+func (l *Listener) serve(w http.ResponseWriter, r *http.Request) {
+	if r.Body != http.NoBody { // The http package waits for it even after a refusal.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(headPatience)) // It fails only once closed.
+	}
+	l.guard.Load().ServeHTTP(w, r)
 }
 
 // Addr returns the address that was bound.
@@ -90,7 +104,7 @@ func (l *Listener) ServeRemedies(node *engine.Node, logger *slog.Logger) {
 			return needsWhileStarting(a, r)
 		}
 		return s.Mux.needs(a, r)
-	}, s)
+	}, s.Mux.Apps)
 }
 
 // route replaces the routes together with the rules for them.
@@ -110,8 +124,12 @@ func (l *Listener) route(needs func(Access, *http.Request) level, routes http.Ha
 		return l.conns.bounded(quarters, budgeted(func() *memory.Claim { return l.conns.pool.OpenFor(rank) }, next))
 	}
 	inTurn := inTurns(l.crowded, serve)
+	var apps *Mux
+	if s, ok := routes.(*Server); ok {
+		apps = s.Mux
+	}
 	l.guard.Store(&guard{
-		access: l.access, needs: needs,
+		access: l.access, needs: needs, apps: apps,
 		known:     byPurpose(within(operatorQuarters, memory.Operator, serve), within(knownQuarters, memory.Known, serve)),
 		strangers: byModesty(within(modestQuarters, memory.Modest, inTurn), within(strangerQuarters, memory.Stranger, inTurn)),
 	})

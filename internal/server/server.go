@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -98,8 +99,11 @@ func (s *Server) json(pattern string, fn httpjson.Handler) { s.Mux.Handle(patter
 
 // ServeHTTP sends the root to the status page, unless an app has claimed it.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.URL.Path == "/" {
-		if _, pattern := s.Mux.Apps.Handler(r); pattern == "" {
+	if r.URL.Path == "/" || strings.HasPrefix(r.URL.Path, protocolPath) {
+		if h, pattern := s.Mux.route(r); pattern == otherMethods {
+			h.ServeHTTP(w, r)
+			return
+		} else if pattern == "" && r.URL.Path == "/" {
 			http.Redirect(w, r, "/status/", http.StatusFound)
 			return
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/larkfeed/atmirror/httpjson"
 	"github.com/larkfeed/atmirror/internal/actor"
@@ -26,10 +27,11 @@ func (s *Server) xrpcRoutes() {
 	s.json("GET /xrpc/com.atproto.repo.describeRepo", s.describeAccount)
 	s.json("GET /xrpc/com.atproto.identity.resolveHandle", s.resolveHandle)
 	s.json("GET /xrpc/com.atproto.label.queryLabels", s.queryLabels)
-	s.json("/xrpc/{method}", func(r *http.Request) (any, error) {
-		return nil, httpjson.Errorf(http.StatusNotImplemented, "MethodNotImplemented", "a mirror does not serve %s %s", r.Method, r.PathValue("method"))
-	})
 }
+
+var unknownMethod = httpjson.Handler(func(r *http.Request) (any, error) {
+	return nil, httpjson.Errorf(http.StatusNotImplemented, "MethodNotImplemented", "a mirror does not serve %s %s", r.Method, strings.TrimPrefix(r.URL.Path, protocolPath))
+})
 
 func refuse(name, message string) error {
 	return httpjson.Errorf(http.StatusBadRequest, name, "%s", message)

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/larkfeed/atmirror/internal/usage"
 )
 
 const (
@@ -36,12 +38,12 @@ const (
 func TLS(secret, old string) (*tls.Config, error) {
 	secrets := []string{strings.TrimSpace(secret)} // as read from a file, with its line end
 	if len(secrets[0]) < MinSecret {
-		return nil, fmt.Errorf("a node with a peer address needs a secret of at least %d characters, "+
-			"the same on every node: set ATMIRROR_SECRET, for example to the output of `openssl rand -hex 32`", MinSecret)
+		return nil, usage.Mistake(fmt.Errorf("a node with a peer address needs a secret of at least %d characters, "+
+			"the same on every node: set ATMIRROR_SECRET, for example to the output of `openssl rand -hex 32`", MinSecret))
 	}
 	if old != "" {
 		if secrets = append(secrets, strings.TrimSpace(old)); len(secrets[1]) < MinSecret || secrets[1] == secrets[0] {
-			return nil, fmt.Errorf("ATMIRROR_OLD_SECRET must be the secret that is being replaced, of at least %d characters, and ATMIRROR_SECRET the new one", MinSecret)
+			return nil, usage.Mistake(fmt.Errorf("ATMIRROR_OLD_SECRET must be the secret that is being replaced, of at least %d characters, and ATMIRROR_SECRET the new one", MinSecret))
 		}
 	}
 	trusted := x509.NewCertPool()
