@@ -226,6 +226,8 @@ func (r *reader) take(e *Entry) (err error) {
 	switch {
 	case r.inGap(e):
 		return ErrRewound
+	case e.form == formNotice && e.consumer == r.Consumer.ID && e.upTo == mendNotice:
+		err = r.takeMend(e)
 	case e.form == formNotice && e.consumer == r.Consumer.ID && e.upTo >= turnsAgain:
 		err = r.beginTurnsAgain(e)
 	case e.form == formNotice && e.consumer == r.Consumer.ID:

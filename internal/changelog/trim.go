@@ -89,6 +89,8 @@ const (
 func Erase(v store.View, w *store.Writes, erasure store.Erasure) error {
 	if purge, _, err := entryAt(v, erasure.Purge); err != nil {
 		return err
+	} else if err := eraseDoubts(v, w, purge.DID()); err != nil {
+		return err
 	} else if purge.form == formUnloaded {
 		return eraseDeletes(v, w, erasure)
 	}

@@ -23,6 +23,7 @@ type consumerCalls struct {
 	grant            *rpc.Method[grantRequest, uint64]
 	ack              *rpc.Method[[]changelog.Acked, none]
 	handleChecks     *rpc.Method[changelog.HandleChecks, none]
+	doubt            *rpc.Method[changelog.Doubting, bool]
 	resume           *rpc.Method[string, none]
 	notePossibleLoss *rpc.Method[uint64, none]
 	dropConsumer     *rpc.Method[dropRequest, none]
@@ -91,6 +92,9 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 		handleChecks: onConsumers(n, "consumer.checks", func(u update, cs consumers, h changelog.HandleChecks) (none, error) {
 			return none{}, cs.PutHandleChecks(u, h)
 		}),
+		doubt: onConsumers(n, "consumer.mends", func(u update, cs consumers, d changelog.Doubting) (bool, error) {
+			return cs.Doubt(u, d)
+		}),
 		resume: onConsumers(n, "consumer.resume", func(u update, cs consumers, name string) (none, error) {
 			if err := cs.CheckResume(u.Header.Changes, name); err != nil {
 				return none{}, fmt.Errorf("%w order: %w", ErrInvalid, err)
@@ -153,6 +157,11 @@ func (n *Node) Ack(ctx context.Context, shard int, acks []changelog.Acked) error
 func (n *Node) PutHandleChecks(ctx context.Context, shard int, h changelog.HandleChecks) error {
 	_, err := n.calls.handleChecks.Call(ctx, shard, h)
 	return err
+}
+
+// Doubt is [changelog.Consumers.Doubt] in one shard. It needs version.Eighth.
+func (n *Node) Doubt(ctx context.Context, shard int, d changelog.Doubting) (more bool, _ error) {
+	return n.calls.doubt.Call(ctx, shard, d)
 }
 
 // connected counts this node's connections by consumer.

@@ -54,8 +54,12 @@ func (v View) HandleChecks(consumer uint32, from uint64, n int) (checks []Handle
 func (s Shard) versionOfChecksIn(batch []byte) (needed int) {
 	marks := s.Key(kv.TagMark)
 	must(kv.EachRow(batch, func(r kv.Row) {
-		if rest, ok := bytes.CutPrefix(r.Key, marks); ok && len(rest) >= 8 && binary.BigEndian.Uint32(rest[4:]) == branched+1 {
-			needed = version.Seventh
+		if rest, ok := bytes.CutPrefix(r.Key, marks); ok && len(rest) >= 8 {
+			if kind := binary.BigEndian.Uint32(rest[4:]); kind == branched+1 {
+				needed = max(needed, version.Seventh)
+			} else if kind > branched+1 { // a doubt
+				needed = version.Eighth
+			}
 		}
 	}))
 	return needed

@@ -39,6 +39,7 @@ type shardState struct {
 	Erasures       uint32
 	Head, SetAside uint64
 	Lapsed         bool `cbor:",omitempty"` // the saved ack
+	DoubtsDue      bool `cbor:",omitempty"` // from version.Eighth
 }
 
 func readShardState(v store.View, _ struct{}) (shardState, error) {
@@ -52,6 +53,9 @@ func readShardState(v store.View, _ struct{}) (shardState, error) {
 		if c.Name == Consumer && c.Dropped == 0 && err == nil {
 			state.Holder = c.Holder
 			state.Lapsed, err = changelog.AckHasLapsed(v, header.Changes, c)
+			if err == nil {
+				state.DoubtsDue, err = changelog.HasDueDoubts(v, c, time.Now())
+			}
 		}
 	}
 	return state, err
@@ -122,6 +126,9 @@ func (s *Service) audit(h *hub, shard int) {
 	for syncx.Sleep(h.ctx, auditEvery) {
 		held, _ := h.sub.Connection(shard)
 		state, err := s.look.Call(h.ctx, shard, struct{}{})
+		if state.DoubtsDue {
+			s.ledger.add(shard)
+		}
 		switch {
 		case err != nil: // The shard is asked again.
 		case shard < h.home:

@@ -74,6 +74,8 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 	}
 
 	c := &connection{Service: s, conn: conn, claim: claim, acks: make(chan uint64, ackBatch), pacer: newPacer(conn), strict: isStrictClient(r)}
+	resetOnClose(conn.NetConn())
+	c.written.ledger, c.written.patience = &s.ledger, doubtTime(s.cfg.AckTimeout)-leaseFor
 	c.current.Store(events)
 	var acking, sending sync.WaitGroup
 	acking.Go(func() { cancel(c.readAcks()) })
@@ -90,6 +92,7 @@ func (s *Service) serveChannel(w http.ResponseWriter, r *http.Request) {
 	detach()
 	sending.Wait()
 	c.current.Load().Close()
+	c.written.doubt(time.Now().Add(-leaseFor))
 }
 
 // refusal explains a hub's error that needs an operator. It is nil for any other.
@@ -116,6 +119,7 @@ type connection struct {
 	pacer    *pacer
 	strict   bool
 	patience patience
+	written  written
 	acks     chan uint64
 	acked    atomic.Int64
 	hungUp   atomic.Bool
@@ -163,12 +167,16 @@ func (c *connection) sendSome(ctx context.Context, events *attachment, batch []b
 	defer c.patience.after(c.cfg.AckTimeout, func() { events.Close() })()
 	defer c.patience.after(feed.WriteTimeout, func() { c.conn.Close() })()
 	defer c.claim.Sending(func() { go c.conn.Close() })()
-	if err = c.pacer.awaitRoom(ctx); err != nil || !events.held() {
+	err = c.pacer.awaitRoom(ctx)
+	began := time.Now()
+	if err != nil || !events.held() {
 		events.Close()
 		return nil, err
 	}
-	rest, err = c.pacer.write(batch)
-	events.written.Add(uint64(len(batch) - len(rest)))
+	rest, err = c.pacer.write(batch, func(piece []byte) { c.written.add(piece, began, events) })
+	if events.written.Add(uint64(len(batch) - len(rest))); time.Since(began) > leaseFor && !events.held() {
+		c.written.doubt(began)
+	}
 	return rest, err
 }
 
@@ -192,6 +200,7 @@ func (c *connection) readAcks() error {
 		}
 		if id, ok := parseAck(msg.Bytes()); ok {
 			c.pacer.acked(id)
+			c.written.acked(id)
 			c.patience.renew()
 			c.acks <- id
 		}

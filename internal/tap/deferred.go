@@ -56,7 +56,6 @@ func (q *queue) deferLocked(w *window, late map[string]*run) {
 		}
 		w.deferred.hashes.Add(w.deferred.hash(did))
 		delete(q.repoQueues, did)
-		delete(w.stopped, did)
 	}
 	w.lateAtDeferral = w.lateBytes()
 }

@@ -9,7 +9,7 @@
 // that position on are sent again, in order. An event's id is its place in what
 // the consumer is sent, so it is the same each time, on any node.
 //
-// An event that may have gone out twice holds back, for a fixed time, the events that it could undo (holds.go).
+// No event waits because of a fault. Whatever an old copy may have undone is mended once no such copy is left (doubts.go).
 //
 // All clients share one queue, so there is one [hub], on the node that leads
 // shard 0, or else the first shard that has a leader. A new hub takes the consumer

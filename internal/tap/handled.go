@@ -28,18 +28,11 @@ func (p point) earlier(other point) point {
 type reading struct {
 	before   point
 	repos    map[string]point
-	passed   map[uint64]bool // the exceptions, by [run.name]
-	deferred *deferredRepos  // of which nothing counts as acked
+	deferred *deferredRepos // of which nothing counts as acked
 }
 
-// name is the same in each reading, for a run of one event.
-func (r *run) name() uint64 { return holdKey(r.did, eventPath(r.events[0])) + r.at }
-
 func (r *reading) limit(of *run) point {
-	if len(r.passed) > 0 && len(of.events) == 1 && r.passed[of.name()] {
-		of.passed = true
-		return point{}
-	} else if r.deferred.has(of.did) {
+	if r.deferred.has(of.did) {
 		return point{}
 	}
 	return cmp.Or(r.repos[of.did], r.before)
@@ -51,25 +44,29 @@ type handled struct{ readings []reading }
 func (q *queue) handled(shard int) *handled {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	r := reading{before: q.windows[shard].beyond, repos: map[string]point{}, passed: map[uint64]bool{}, deferred: q.windows[shard].deferred}
+	if q.windows[shard].repeats.replays {
+		return nil
+	}
+	r := reading{before: q.windows[shard].beyond, repos: map[string]point{}, deferred: q.windows[shard].deferred}
 	for did, l := range q.repoQueues {
 		if l.shedFrom.slot != 0 && l.shard == shard {
 			r.repos[did] = l.shedFrom
 		}
 	}
 	for _, run := range q.windows[shard].runs {
-		if run.state != done && run.passed && run.replaces == (point{}) { // Sending all that followed it again would renew their holds.
-			r.passed[run.name()] = true
-		} else if run.state != done {
+		if run.state != done {
 			r.repos[run.did] = r.repos[run.did].earlier(run.point())
 		}
+	}
+	for did, kept := range q.windows[shard].repeats.repos {
+		r.repos[did] = r.repos[did].earlier(kept.runs[0].point())
 	}
 	return &handled{[]reading{r}}
 }
 
 // after adds what its queue had been handed, and did not get past.
 func (h *handled) after(former *handled) *handled {
-	if former == nil {
+	if h == nil || former == nil {
 		return h
 	} else if h.readings[0].before.slot == 0 {
 		return former

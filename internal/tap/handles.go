@@ -14,6 +14,8 @@ const (
 	checksAtOnce = 256
 	// checkPatience is how long a handle without a verdict holds its shard's saved position.
 	checkPatience = time.Minute
+	// leastCheckPatience is what a hub gives one that has had that time under another.
+	leastCheckPatience = 2 * time.Second
 )
 
 // newChecker returns the channel's own, so that a backfill's checks and those of reads cannot crowd each other out.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
@@ -44,6 +45,17 @@ type hub struct {
 type lease struct {
 	*time.Timer
 	flow *flow
+	// until decides, since a node that wakes from a pause runs its timers late.
+	until atomic.Pointer[time.Time]
+}
+
+func (l *lease) renew() bool {
+	now := time.Now()
+	if now.After(*l.until.Load()) {
+		return false
+	}
+	l.until.Store(new(now.Add(leaseFor)))
+	return l.Reset(leaseFor)
 }
 
 // ownHub returns this node's hub, and starts it if need be. It outlives its
@@ -62,7 +74,7 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 	if lead == nil || s.closed {
 		return nil, rpc.ErrRetry
 	}
-	h := &hub{home: home, queue: newQueue(s.node.Shards()), places: make([]places, s.node.Shards())}
+	h := &hub{home: home, queue: newQueue(s.node.Shards(), &s.ledger), places: make([]places, s.node.Shards())}
 	h.ctx, h.stop = context.WithCancelCause(lead.Context())
 	abort := context.AfterFunc(ctx, func() { h.stop(ctx.Err()) })
 	if answers := s.beginAudit(h); firstOf(answers, home) < home {
@@ -78,12 +90,15 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 	}
 	h.sub = sub
 	age := s.node.LogAge() // The queue's own waits must not make the consumer fall out of the log.
-	h.queue.holdFor, h.queue.checkPatience = holdTime(s.cfg.AckTimeout, age), min(checkPatience, cmp.Or(age/4, checkPatience))
+	h.queue.doubtFor, h.queue.checkPatience = doubtTime(s.cfg.AckTimeout), min(checkPatience, cmp.Or(age/4, checkPatience))
+	if !s.ledger.stores() {
+		h.queue.doubtFor = min(h.queue.doubtFor, cmp.Or(age/4, h.queue.doubtFor))
+	}
 	for shard := range h.places {
 		h.inherited = append(h.inherited, last.legacy(shard))
 	}
 	if last != nil && rereads(context.Cause(last.ctx)) {
-		h.queue.inheritHolds(last.queue)
+		h.queue.inheritDoubts(last.queue)
 		h.queue.inheritChecks(last.queue)
 	}
 	h.done.Go(func() { s.checkHandles(h) })
@@ -208,7 +223,7 @@ func (s *Service) tend(h *hub) {
 func (h *hub) save(slots []uint64) {
 	cursor := make(feed.Cursor, len(slots))
 	for shard, slot := range slots {
-		cursor[shard] = h.places[shard].before(slot)
+		cursor[shard] = h.places[shard].before(slot, h.queue.doubtedFrom(shard))
 	}
 	h.sub.Ack(cursor)
 	for shard, p := range cursor {
@@ -230,7 +245,8 @@ func (s *Service) serveEvents(ctx context.Context, home int, id uint64, w io.Wri
 	defer leave()
 	defer context.AfterFunc(ctx, leave)()
 	defer context.AfterFunc(h.ctx, leave)()
-	held := lease{time.AfterFunc(leaseFor, func() { h.leases.Delete(id); leave() }), f}
+	held := &lease{Timer: time.AfterFunc(leaseFor, func() { h.leases.Delete(id); leave() }), flow: f}
+	held.until.Store(new(time.Now().Add(leaseFor)))
 	h.leases.Store(id, held)
 	defer held.Reset(0)
 	_, err = w.Write(nil)
@@ -255,13 +271,13 @@ type ackReply struct {
 
 func (s *Service) serveAcks(_ context.Context, _ int, req ackRequest) (reply ackReply, _ error) {
 	if h := s.hub.Load(); h != nil && h.ctx.Err() == nil {
-		reply.Unacked = h.queue.ack(req.IDs)
 		if held, ok := h.leases.Load(req.Attachment); ok {
-			f := held.(lease).flow
+			f := held.(*lease).flow
 			f.client.written.Store(req.Written)
 			f.reported.Raise()
-			reply.Renewed = held.(lease).Reset(leaseFor)
+			reply.Renewed = held.(*lease).renew()
 		}
+		reply.Unacked = h.queue.ack(req.IDs)
 	}
 	return reply, nil
 }

@@ -25,13 +25,12 @@ const (
 
 // delivery is an event on its way to a webhook.
 type delivery struct {
-	id     uint64
-	event  []byte
-	waits  backoff.ExponentialBackOff
-	lane   *lane
-	failed bool
-	form   form
-	class  class // that it was taken as
+	id    uint64
+	event []byte
+	waits backoff.ExponentialBackOff
+	lane  *lane
+	form  form
+	class class // that it was taken as
 }
 
 // class is a list of lanes. Live events go first. The others take turns, so that none shuts another out.
@@ -69,7 +68,7 @@ type outbox struct {
 }
 
 func newOutbox(q *queue) *outbox {
-	return &outbox{queue: q, client: client{workingOn: map[string]bool{}}, inHand: map[uint64]bool{}, lanes: map[string]*lane{}}
+	return &outbox{queue: q, client: client{posts: true, workingOn: map[string]bool{}}, inHand: map[uint64]bool{}, lanes: map[string]*lane{}}
 }
 
 // take waits for an event, or returns nil once the outbox is closed.
@@ -79,12 +78,9 @@ func (o *outbox) take() *delivery {
 	for !o.client.gone {
 		if d := o.nextLocked(); d == nil {
 			o.work.Wait()
-		} else if r, i := o.unackedLocked(d.id); r == nil {
+		} else if r, _ := o.unackedLocked(d.id); r == nil {
 			o.forgetLocked(d) // It has been shed.
 		} else {
-			if d.failed { // The app may still be working on it, whatever a proxy has answered.
-				o.holdLocked(r, r.events[i])
-			}
 			o.work.Signal() // A run wakes one taker, however many events it has.
 			return d
 		}
@@ -200,9 +196,20 @@ func (o *outbox) ack(d *delivery) {
 	})
 }
 
+// doubt is for a request that has failed. The app may be working on it, whatever a proxy has answered. It reports whether the queue still has the event.
+func (o *outbox) doubt(d *delivery) (known bool) {
+	o.locked(func() {
+		if r, i := o.unackedLocked(d.id); r != nil && !o.client.gone {
+			known = true
+			o.doubtLocked(r, o.now().Add(o.doubtFor), r.events[i])
+		}
+	})
+	return known
+}
+
 // retry takes back a delivery whose request took so long to fail.
 func (o *outbox) retry(d *delivery, took time.Duration) {
-	d.event, d.failed = bytes.Clone(d.event), true // It would hold its whole run's memory.
+	d.event = bytes.Clone(d.event) // It would hold its whole run's memory.
 	o.locked(func() {
 		d.lane.share, d.lane.hangs = max(d.lane.share/2, 1), took >= hangingAfter
 		o.endLocked(d)

@@ -174,14 +174,14 @@ func (w *window) hasVerdict(slot uint64) bool {
 	return false
 }
 
-// owedCheck makes the same events as the check had at first. They must wait for the holds of all that has been read up to a position.
+// owedCheck makes the same events as the check had at first. They follow all that has been read up to a position.
 func (r *renderer) owedCheck(stored owedCheck, read uint64) *uncheckedHandle {
 	handle, _ := r.handles.Normal(stored.Handle)
 	c := &uncheckedHandle{did: stored.DID, handle: handle, slot: stored.Slot, loose: true, stored: true}
 	r.item, r.at, r.change = math.MaxUint64, stored.At, stored.Slot-slotVerified
 	event := func(slot uint64, handle string) *run {
 		run := r.identityEvent(&changelog.Part{Kind: app.Snapshot, DID: stored.DID, Active: true}, slot, handle)
-		run.group, run.status, run.order = slot, false, 2*read+1
+		run.group, run.order = slot, 2*read+1
 		return run
 	}
 	if stored.Verified {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/handles"
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -68,7 +69,7 @@ func TestALateVerdictIsHeldAfterAMove(t *testing.T) {
 	require.Equal(t, []string{"takendown"}, r.after(0))
 	r.reread()
 	r.after(0)
-	require.Equal(t, []string{"takendown"}, r.after(r.queue.holdFor))
+	require.Equal(t, []string{"takendown"}, r.after(r.queue.doubtFor))
 }
 
 func TestOnlyTheLatestIdentityEventComesAgainAfterAMove(t *testing.T) {
@@ -80,12 +81,12 @@ func TestOnlyTheLatestIdentityEventComesAgainAfterAMove(t *testing.T) {
 	}
 	status("takendown")
 	status("")
-	r.commit("create a")
+	r.append(0, app.Change{Kind: app.Commit, DID: alice, Since: 1, Rev: 2}, put(t, atp.Create, "a.b.c/a", map[string]any{}))
 	require.Equal(t, []string{"takendown", "active", "create a"}, r.after(0))
-	require.Equal(t, []string{"active"}, r.after(r.queue.holdFor))
+	require.Equal(t, []string{"active"}, r.after(r.queue.doubtFor))
 	status("takendown")
 	require.Equal(t, []string{"takendown"}, r.after(0))
-	require.Empty(t, r.after(r.queue.holdFor))
+	require.Empty(t, r.after(r.queue.doubtFor))
 	require.Equal(t, r.ends, r.saved())
 	require.Zero(t, r.queue.unacked)
 }
@@ -150,7 +151,7 @@ func TestEveryHandleFollowsThoughChecksOutgrowMemoryAndHubsStop(t *testing.T) {
 				}
 			}
 			r.now = r.now.Add(step)
-			saved, _ := r.queue.sweep(r.now.Add(-time.Minute))
+			saved, _ := r.sweep(r.now.Add(-time.Minute))
 			if n, stopped := rng.IntN(60), r.queue; faulty && n == 0 {
 				r.move(saved)
 			} else if faulty && n == 1 {
@@ -194,7 +195,7 @@ func TestASlowClientEndsWithEachAccountsLatestIdentity(t *testing.T) {
 		}
 		for second := range 3 * faultsFor {
 			faulty, did := second < faultsFor, fmt.Sprintf("did:web:%d.example.com", rng.IntN(accounts))
-			r.queue.holdFor, r.queue.checkPatience = (slowest+1)*time.Second, 10*time.Second
+			r.queue.doubtFor, r.queue.checkPatience = (slowest+1)*time.Second, 10*time.Second
 			if n := rng.IntN(30); faulty && n == 0 {
 				hidden[did] = !hidden[did]
 				change(app.Status, did)
@@ -232,7 +233,7 @@ func TestASlowClientEndsWithEachAccountsLatestIdentity(t *testing.T) {
 				r.queue.ack([]uint64{e.ID})
 			}
 			r.now = r.now.Add(time.Second)
-			saved, _ := r.queue.sweep(r.now.Add(-timeout * time.Second))
+			saved, _ := r.sweep(r.now.Add(-timeout * time.Second))
 			if n, stopped := rng.IntN(60), r.queue; faulty && n == 0 {
 				r.move(saved)
 			} else if stopped.owes() || faulty && n == 1 {

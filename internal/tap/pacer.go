@@ -101,13 +101,14 @@ func (p *pacer) awaitRoom(ctx context.Context) error {
 
 // write sends the first of some frames, and returns the rest. Each call on the socket has
 // only whole frames, so that a pong from the library cannot land inside one.
-func (p *pacer) write(frames []byte) (rest []byte, err error) {
+func (p *pacer) write(frames []byte, before func(piece []byte)) (rest []byte, err error) {
 	n := 0
 	for ; n < len(frames) && n < pieceBytes && p.room > 0; p.room-- {
 		size := frameSize(frames[n:])
 		p.hand.sent(frames[n:n+size], p.rounds == 0)
 		n += size
 	}
+	before(frames[:n])
 	controls := []byte{finalPong, 0}
 	if p.room == 0 {
 		p.rounds++

@@ -69,6 +69,7 @@ func backfillFrom(t *testing.T, a *attachment, ackTimeout time.Duration, events 
 		req, _ := http.ReadRequest(r)
 		conn, _ := upgrader.Upgrade(hijacked{httptest.NewRecorder(), roomy(t, far), r}, req, nil)
 		c := &connection{Service: &Service{cfg: Config{AckTimeout: ackTimeout}}, conn: conn, acks: make(chan uint64, events), pacer: newPacer(conn)}
+		c.written.ledger, c.written.patience = oldLedger(), ackTimeout
 		go c.readAcks() //nolint:errcheck // It ends with the test.
 		var batch []byte
 		for id := range events {

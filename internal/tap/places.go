@@ -30,11 +30,11 @@ func (ps *places) add(p changelog.Position) {
 	ps.list = append(ps.list, p)
 }
 
-// before returns the last position that no item from a slot on precedes, or zero, and forgets those up to it.
-func (ps *places) before(slot uint64) (p changelog.Position) {
+// before returns the last position that no item from a slot on precedes, and that is before one of the log, or zero, and forgets those up to it.
+func (ps *places) before(slot, at uint64) (p changelog.Position) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	for len(ps.list) > 0 && ps.list[0].NextSlot() <= slot {
+	for len(ps.list) > 0 && ps.list[0].NextSlot() <= slot && ps.list[0].Log < at {
 		p, ps.list = ps.list[0], ps.list[1:]
 	}
 	return p

@@ -25,7 +25,7 @@ var heldBytes = int(memory.Share(256<<20, 16))
 type state uint8
 
 const (
-	waiting   state = iota // for the acks of earlier events of its repo, or for a hold
+	waiting   state = iota // for the acks of earlier events of its repo
 	undecided              // an identity event, until its handle has been checked
 	ready                  // for a client to take
 	sent                   // to a client, which has until the timeout to ack it
@@ -44,11 +44,9 @@ type run struct {
 	group    uint64 // runs with the same group may be in flight together
 	urgent   bool   // it goes before backfill
 	identity bool
-	status   bool   // It tells the account's status, on which the repo's later events may depend.
-	deletion bool   // of the account
-	passed   bool   // Later events of its repo may have gone ahead.
-	foretold bool   // A copy has gone ahead of its hold.
-	echo     bool   // It is a copy that follows when the last hub's events can no longer come.
+	deletion bool // of the account
+	undoes   bool // It has an event that is no create, which an old copy of an earlier one would undo.
+	mend     bool
 	settles  uint64 // the slot of the stored check that its ack ends, or 0
 	replaces point  // is that of an unsent event whose news it brings, if any
 
@@ -71,6 +69,8 @@ func isDone(r *run) bool { return r.state == done }
 // client is one attachment to the queue.
 type client struct {
 	gone bool
+	// posts is set for a webhook, whose answer says which copy it is for.
+	posts bool
 	// If it reports, it has written so many of the bytes that it has taken. The rest may wait for minutes on their way.
 	reports bool
 	taken   uint64
@@ -96,9 +96,8 @@ type repoQueue struct {
 	group    uint64
 	open     int // runs of group that are ready or sent
 	waiting  []*run
-	aside    []*run // wait for holds, while later ones go ahead
-	shed     bool   // its later runs are dropped, for as long as the queue lasts
-	shedFrom point  // the first of those
+	shed     bool  // its later runs are dropped, for as long as the queue lasts
+	shedFrom point // the first of those
 }
 
 // window is the part of one shard's log that is in memory.
@@ -110,9 +109,11 @@ type window struct {
 	ready, held int    // bytes
 	room        sync.Cond
 
-	owed    owed
-	holds   holds
-	stopped map[string]*repoQueue // those with a run that waits for a hold
+	owed         owed
+	takeover     takeover
+	secondCopies []*run                // that have yet to reach their clients
+	wentOut      map[runName]time.Time // from an earlier reading, and may be acked until then
+	repeats      repeats
 
 	deferred       *deferredRepos
 	lateAtDeferral int  // bytes
@@ -121,7 +122,8 @@ type window struct {
 
 // queue decides which event goes out when. It does no I/O.
 type queue struct {
-	now func() time.Time
+	now    func() time.Time
+	ledger *ledger
 
 	mu           sync.Mutex
 	windows      []window
@@ -130,8 +132,7 @@ type queue struct {
 	checking     map[string]*uncheckedHandle // by DID
 	urgent, bulk []*run                      // ready ones, and some that were acked meanwhile
 	working      []*client                   // those with a workingAt
-	holdFor      time.Duration
-	holdKeys     int
+	doubtFor     time.Duration
 	unacked      int
 	due          bool // events that were shed can be sent now
 	work         sync.Cond
@@ -143,12 +144,12 @@ type queue struct {
 	checkPatience time.Duration
 }
 
-func newQueue(shards int) *queue {
-	q := &queue{now: time.Now, windows: make([]window, shards), windowBytes: heldBytes / shards, repoQueues: map[string]*repoQueue{}, checking: map[string]*uncheckedHandle{}}
+func newQueue(shards int, doubts *ledger) *queue {
+	q := &queue{now: time.Now, ledger: doubts, windows: make([]window, shards), windowBytes: heldBytes / shards, repoQueues: map[string]*repoQueue{}, checking: map[string]*uncheckedHandle{}}
 	q.work.L, q.checkDue.L, q.checkPatience, q.postponed = &q.mu, &q.mu, checkPatience, map[int64][]*uncheckedHandle{}
-	q.holdFor = holdTime(defaultAckTimeout, 0)
+	q.doubtFor = doubtTime(defaultAckTimeout)
 	for shard := range shards {
-		q.windows[shard].room.L, q.windows[shard].stopped = &q.mu, map[string]*repoQueue{}
+		q.windows[shard].room.L = &q.mu
 		q.windows[shard].owed = owed{unsaved: map[uint64]*unsavedCheck{}, missing: true}
 	}
 	return q
@@ -169,7 +170,7 @@ func (q *queue) awaitRoom(ctx context.Context, shard int) {
 }
 
 func (q *queue) hasRoomLocked(w *window) bool {
-	return w.ready < readyBytes && !q.fullLocked(w) && q.holdKeys < mostHolds
+	return w.ready < readyBytes && !q.fullLocked(w) && !q.ledger.full()
 }
 
 func (q *queue) fullLocked(w *window) bool { return w.held >= q.windowBytes }
@@ -187,9 +188,6 @@ func (q *queue) add(shard int, p page) {
 	w := &q.windows[shard]
 	if len(p.runs) > 0 {
 		w.beyond = point{p.beyond(), p.runs[len(p.runs)-1].at}
-	}
-	for _, r := range p.runs {
-		w.holds.pin(r)
 	}
 	if p.handled != nil {
 		w.repeating = p.handled.readings[0].exceeds(w.beyond)
@@ -252,27 +250,13 @@ func (q *queue) leaveLocked(r *run) {
 	q.releaseLocked(r.did, l)
 }
 
-// releaseLocked lets go what waits for no ack and no hold. Other records' events pass a single one that waits for a hold.
+// releaseLocked lets go what waits for no ack.
 func (q *queue) releaseLocked(did string, l *repoQueue) {
-	w := &q.windows[l.shard]
-	for len(l.waiting) > 0 && (l.open == 0 || l.waiting[0].group == l.group) {
-		if r := l.waiting[0]; r.echo && slices.ContainsFunc(l.waiting[1:], isIdentity) {
-			q.discardLocked(pop(&l.waiting))
-		} else if !w.holds.stop(r) {
-			l.group, l.open = r.group, l.open+1
-			q.echoLocked(l, r)
-			q.setLocked(pop(&l.waiting), ready)
-		} else if w.stopped[did] = l; r.deletion && !w.holds.foretold(r) && !slices.ContainsFunc(l.aside, isNoEcho) {
-			l.group, l.open = 0, l.open+1
-			q.echoLocked(l, r)
-			q.setLocked(q.foretellLocked(r), ready)
-		} else if r.status || len(r.events) > 1 {
-			return
-		} else {
-			r.passed, l.aside = true, append(l.aside, pop(&l.waiting))
-		}
+	for q.repeatLocked(did, l); len(l.waiting) > 0 && (l.open == 0 || l.waiting[0].group == l.group); {
+		l.group, l.open = l.waiting[0].group, l.open+1
+		q.setLocked(pop(&l.waiting), ready)
 	}
-	if idle := l.open+len(l.waiting)+len(l.aside) == 0; idle && l.shed {
+	if idle := l.open+len(l.waiting) == 0; idle && l.shed {
 		q.due = true
 	} else if idle {
 		delete(q.repoQueues, did)
@@ -342,12 +326,13 @@ func (q *queue) take(c *client, dst []byte, now time.Time) []byte {
 }
 
 func (q *queue) sendLocked(r *run, c *client, now time.Time) {
-	again := q.windows[r.shard].holds.wentOut(r)
-	if r.client == nil {
+	again := r.client != nil
+	if !again {
 		r.since = now
 	}
-	if r.client, r.sentAt, r.end = c, now, c.taken; again {
-		q.holdLocked(r, r.events...)
+	r.client, r.sentAt, r.end = c, now, c.taken
+	if !again || !c.posts {
+		q.noteSendingLocked(r, again)
 	}
 	q.setLocked(r, sent)
 }
@@ -373,6 +358,7 @@ func (q *queue) ack(ids []uint64) (unacked int) {
 	defer q.mu.Unlock()
 	for _, id := range ids {
 		if r, i := q.unackedLocked(id); r != nil {
+			q.noteAckLocked(r, i)
 			r.events[i] = nil
 			q.unacked--
 			if c := r.client; c.workingAt == 0 {
@@ -395,7 +381,7 @@ func (q *queue) leave(c *client) {
 }
 
 // sweep takes back events that were sent before a deadline or to a client that
-// has left. It returns the slots before which all is acked and nothing is held, and the repo of
+// has left. It returns the slots before which all is acked, and the repo of
 // an event that timed out, if any did.
 func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 	q.mu.Lock()
@@ -428,12 +414,13 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 			w.runs = slices.DeleteFunc(w.runs, isDone)
 			slices.SortFunc(w.runs, bySlot)
 		}
-		held := q.endHoldsLocked(w)
+		q.doubtSecondCopiesLocked(w, false)
+		q.sweepRepeatsLocked(w)
 		if q.makeRoomLocked(w); q.hasRoomLocked(w) {
 			w.room.Signal()
 		}
 		q.due = q.due || q.deferredDueLocked(w)
-		acked = append(acked, min(held, w.owed.resume(), w.end, cmp.Or(w.shedFrom, w.end)))
+		acked = append(acked, min(w.owed.resume(), w.end, cmp.Or(w.shedFrom, w.end)))
 		for _, r := range w.runs {
 			acked[shard] = min(acked[shard], r.resume)
 		}

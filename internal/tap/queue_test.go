@@ -48,6 +48,8 @@ type rig struct {
 	filter    collections.Filter
 	handles   *handles.Checker
 	queue     *queue
+	ledger    *ledger
+	fetch     func() // adds to the logs what a shard has logged by itself
 	renderers []*renderer
 	handled   map[int]*handled // by the queue before, if it stopped for shed events
 	claims    []*uncheckedHandle
@@ -56,10 +58,17 @@ type rig struct {
 	now       time.Time
 }
 
+// oldLedger is that of a cluster at version 7.
+func oldLedger() *ledger {
+	return &ledger{stores: func() bool { return false }, shardOf: func(string) int { return 0 }, doubts: map[int][]doubt{}}
+}
+
 func newRig(t testing.TB, shards int, filter ...string) *rig {
 	r := &rig{t: t, logs: make([][]changelog.Item, shards), ends: make([]uint64, shards), filter: filter, handles: newChecker(handles.Config{})}
 	r.shard, r.logged = changelogtest.Lead(t, changelogtest.NewStore(t), 0, changelog.Era{}), changelog.Position{Log: 1, Slot: 1}
 	r.stored = storedChecks{map[uint64]store.HandleCheck{}, map[string]string{}, func() bool { return false }}
+	r.ledger = oldLedger()
+	r.now = time.Unix(0, 0)
 	r.restart(make([]uint64, shards))
 	return r
 }
@@ -73,10 +82,10 @@ func (r *rig) restart(from []uint64) {
 		}
 	}
 	former := r.queue
-	r.queue, r.renderers, r.next, r.claims, r.client = newQueue(len(from)), nil, nil, nil, new(client)
+	r.queue, r.renderers, r.next, r.claims, r.client = newQueue(len(from), r.ledger), nil, nil, nil, new(client)
 	r.queue.now = func() time.Time { return r.now }
 	if len(r.handled) > 0 {
-		r.queue.inheritHolds(former)
+		r.queue.inheritDoubts(former)
 	}
 	for shard, slot := range from {
 		log := r.logs[shard]
@@ -202,9 +211,6 @@ func TestAnEventWithoutAnAckHoldsOnlyItsRepoAndComesAgain(t *testing.T) {
 	require.Equal(t, first[:1], r.take(new(client)))
 
 	r.queue.ack([]uint64{first[0].ID})
-	require.Empty(t, r.after(0))
-	r.now = r.now.Add(r.queue.holdFor)
-	r.saved()
 	require.Equal(t, held, r.drain()[0].ID)
 	acked, _ = r.queue.sweep(r.now)
 	require.Equal(t, r.ends, acked)
@@ -217,9 +223,9 @@ func TestAnEventWithoutAnAckCostsNoMoreMemoryAsItsShardGoesOn(t *testing.T) {
 		ps.add(changelog.Position{Log: 1, Slot: slot + 1})
 		require.LessOrEqual(t, len(ps.list), maxPlaces)
 	}
-	require.EqualValues(t, 1, ps.before(1).Slot)
-	require.LessOrEqual(t, ps.before(last/2).Slot, uint64(last/2))
-	require.EqualValues(t, last, ps.before(last).Slot)
+	require.EqualValues(t, 1, ps.before(1, unpinned).Slot)
+	require.LessOrEqual(t, ps.before(last/2, unpinned).Slot, uint64(last/2))
+	require.EqualValues(t, last, ps.before(last, unpinned).Slot)
 }
 
 // A shard's events wait in one bounded window, which a repo can fill behind an event that the app never acks.
@@ -248,14 +254,7 @@ func TestARepoThatIsNeverAckedLeavesRoomForTheOthers(t *testing.T) {
 	require.Empty(t, r.take(r.client))
 	require.True(t, r.queue.owes())
 	r.restart(r.saved())
-	require.Empty(t, r.drain(), "they change the record that went out twice")
-	r.now = r.now.Add(r.queue.holdFor)
-	r.saved()
 	all := r.drain()
-	if r.queue.owes() {
-		r.restart(r.saved())
-	}
-	all = append(all, r.drain()...)
 	require.Equal(t, 19, len(all), "all that was shed, and nothing that was acked")
 }
 
@@ -313,7 +312,7 @@ func TestOrderAndIDsSurviveAnyFailure(t *testing.T) {
 				r.queue.windowBytes = 1000
 			}
 			if r.queue.owes() {
-				saved, _ = r.queue.sweep(time.Time{})
+				saved, _ = r.sweep(time.Time{})
 				r.restart(saved)
 				clear(inFlight)
 			}
@@ -346,7 +345,7 @@ func TestOrderAndIDsSurviveAnyFailure(t *testing.T) {
 				if seed >= 30 && rng.IntN(4) == 0 { // Events time out, and others are shed.
 					r.now = r.now.Add(5 * time.Second)
 				}
-				saved, _ = r.queue.sweep(r.now.Add(-5 * time.Second))
+				saved, _ = r.sweep(r.now.Add(-5 * time.Second))
 			case n < 199:
 				r.queue.leave(clients[i])
 				clients[i] = new(client)
@@ -435,7 +434,7 @@ func TestFailedEventsOfABackfillLeaveRoomForTheOthers(t *testing.T) {
 							r.queue.ack([]uint64{e.ID})
 						}
 					}
-					saved, _ = r.queue.sweep(r.now.Add(time.Second))
+					saved, _ = r.sweep(r.now.Add(time.Second))
 				}
 			}
 			run(true, func() bool { return handled["d"] })

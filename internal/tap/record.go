@@ -52,7 +52,7 @@ func isStrictClient(r *http.Request) bool {
 
 // mayBeNPMClient tells @atproto/tap from other users of ws, before anything has been sent: its ping comes before its first pong.
 func (p *pacer) mayBeNPMClient(ctx context.Context) (may bool) {
-	if _, err := p.write(nil); err != nil || p.awaitRoom(ctx) != nil || p.read.Load() == 0 {
+	if _, err := p.write(nil, func([]byte) {}); err != nil || p.awaitRoom(ctx) != nil || p.read.Load() == 0 {
 		return true
 	}
 	p.hand.locked(func() { may = p.hand.heed })

@@ -38,6 +38,7 @@ type renderer struct {
 	json   []byte // the event being written
 	frames []byte // the run being written
 	ends   []int
+	undoes bool
 }
 
 // page is what a run of items comes to.
@@ -68,7 +69,7 @@ func (r *renderer) render(items []changelog.Item) (out page, err error) {
 		if r.item, r.at = item.Slot, item.At; opens {
 			r.change = base
 		}
-		hasRecords := part.Kind == app.Commit || part.Kind == app.Snapshot
+		hasRecords := part.Kind == app.Commit || part.Kind == app.Snapshot || part.Kind == changelog.MendRecords
 		if opens && part.Status != untracked && (!hasRecords || part.Since == 0) {
 			r.identity(&out, &part, base)
 		}
@@ -105,9 +106,9 @@ func (r *renderer) identity(out *page, part *changelog.Part, base uint64) {
 	default:
 		unverified := event(slotUnverified, handles.None)
 		c := &uncheckedHandle{did: part.DID, wasVerified: wasVerified, handle: handle, slot: base + slotVerified, verified: event(slotVerified, handle)}
-		c.verified.state, c.verified.group, c.verified.status = undecided, base+slotVerified, false
+		c.verified.state, c.verified.group = undecided, base+slotVerified
 		c.verified.order++
-		if part.Kind == app.Identity { // It has no other news, so the app keeps its handle meanwhile.
+		if part.Kind == app.Identity || part.Kind == changelog.MendIdentity { // It has no other news, so the app keeps its handle meanwhile.
 			unverified.state, c.unverified, c.unchanged = undecided, unverified, part.SameHandle
 			unverified.order++
 		}
@@ -120,21 +121,10 @@ func (r *renderer) identityEvent(part *changelog.Part, slot uint64, handle strin
 	b = append(feed.AppendString(b, part.DID), `,"handle":`...)
 	b = append(feed.AppendString(b, handle), `,"is_active":`...)
 	b = append(strconv.AppendBool(b, part.Active), `,"status":"`...)
-	r.close(append(append(b, status(part)...), `"}}`...))
-	run := r.take(part, slot, r.change, part.Kind != app.Snapshot)
-	run.identity, run.status, run.deletion = true, part.Kind != app.Identity, status(part) == "deleted"
+	r.close(append(append(b, part.TapStatus()...), `"}}`...))
+	run := r.take(part, slot, r.change, part.Kind != app.Snapshot && part.Kind != changelog.MendIdentity)
+	run.identity, run.undoes, run.deletion = true, true, part.TapStatus() == actor.Deleted
 	return run
-}
-
-// status keeps to the five values that the client accepts.
-func status(part *changelog.Part) string {
-	switch public := actor.PublicStatus(part.Status); {
-	case part.Active:
-		return "active"
-	case public == "takendown" || public == "suspended" || public == "deleted":
-		return public
-	}
-	return "deactivated"
 }
 
 // records makes one run of a snapshot's item, and one of each op of a commit.
@@ -147,6 +137,7 @@ func (r *renderer) records(out *page, part *changelog.Part, first uint64) error 
 		switch {
 		case r.filter.Match(op.Collection()):
 			r.close(appendOp(append(r.open(slot), head...), op))
+			r.undoes = r.undoes || op.Action != atp.Create
 			if live {
 				out.runs = append(out.runs, r.take(part, slot, slot, true))
 			}
@@ -188,6 +179,7 @@ func (r *renderer) close(event []byte) {
 // take makes a run of the events written since the last.
 func (r *renderer) take(part *changelog.Part, first, group uint64, urgent bool) *run {
 	out := &run{did: part.DID, shard: r.shard, resume: r.item, at: r.at, order: 2 * r.at, change: r.change, first: first, group: group, urgent: urgent, size: len(r.frames)}
+	out.undoes, out.mend, r.undoes = r.undoes, part.Kind == changelog.MendRecords || part.Kind == changelog.MendIdentity, false
 	frames, start := append([]byte(nil), r.frames...), 0
 	out.events = make([][]byte, len(r.ends))
 	for i, end := range r.ends {

@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/handles"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 type Config struct {
 	// Collections drops the records of other collections. Identity events always pass.
 	Collections collections.Filter
-	// AckTimeout is how long an event may go without an ack before it is sent again, and how long it is then held. Zero means a minute.
+	// AckTimeout is how long an event may go without an ack before it is sent again, and how long an app may take over it. Zero means a minute.
 	AckTimeout time.Duration
 	Webhook    Webhook
 	Logger     *slog.Logger
@@ -47,6 +48,8 @@ type Service struct {
 	ack     *rpc.Method[ackRequest, ackReply]
 	look    *rpc.Method[struct{}, shardState]
 	owed    *rpc.Method[uint64, []owedCheck]
+
+	ledger ledger
 
 	starting syncx.LongMutex
 	closed   bool
@@ -71,6 +74,9 @@ func (s *Service) Register(node *engine.Node, lookups handles.Config) {
 	s.ack = rpc.Register(node.Cluster().Calls(), "tap.ack", rpc.Leader, s.serveAcks)
 	s.look = query.OnReplica(node.Views(), "tap.look", readShardState)
 	s.owed = query.OnReplica(node.Views(), "tap.owed", readOwed)
+	s.ledger.stores = func() bool { return node.Cluster().ActiveVersion() >= version.Eighth }
+	s.ledger.shardOf, s.ledger.put = node.ShardOf, node.Doubt
+	s.ledger.open()
 	node.Erasures().Await(s.holdsErased)
 }
 
@@ -95,5 +101,6 @@ func (s *Service) Close() {
 		h.stop(errors.New("the node is stopping"))
 		h.done.Wait()
 	}
+	s.ledger.close()
 	s.handles.Close()
 }

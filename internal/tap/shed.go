@@ -33,12 +33,11 @@ func (q *queue) offerAgainLocked(r *run) {
 	q.leaveLocked(r)
 }
 
-// makeRoomLocked sheds what fills a window because of holds, or of events that have timed out.
+// makeRoomLocked sheds what fills a window because of events that have timed out.
 func (q *queue) makeRoomLocked(w *window) {
 	if !q.fullLocked(w) {
 		return
 	}
-	q.shedStoppedLocked(w)
 	first := map[string]*run{} // the late run of each repo that stays
 	for _, r := range w.runs {
 		if r.late && r.state != done && first[r.did] == nil {
@@ -65,7 +64,7 @@ func (q *queue) makeRoomLocked(w *window) {
 	}
 	for did := range first {
 		l := q.repoQueues[did]
-		l.waiting, l.aside = slices.DeleteFunc(l.waiting, isDone), slices.DeleteFunc(l.aside, isDone)
+		l.waiting = slices.DeleteFunc(l.waiting, isDone)
 	}
 	if q.fullLocked(w) {
 		q.deferLocked(w, first)
@@ -91,7 +90,7 @@ func (q *queue) dropLocked(r *run) {
 		l.shedFrom = l.shedFrom.earlier(r.point())
 	}
 	if q.unacked -= r.left; r.client != nil {
-		q.holdLocked(r, r.events...)
+		q.doubtLocked(r, q.now().Add(q.doubtFor), r.events...)
 	}
 	q.setLocked(r, done)
 }

@@ -64,6 +64,9 @@ func (q *queue) beginCheckLocked(c *uncheckedHandle) {
 	if c.run().urgent {
 		list, most = liveChecks, mostUnchecked
 	}
+	if at := c.run().at; c.since.IsZero() && at < q.windows[c.run().shard].takeover.before { // Moves must not begin its wait anew.
+		c.since = q.now().Add(-min(max(q.now().Sub(changelog.TimeOf(at)), 0), q.checkPatience-min(leastCheckPatience, q.checkPatience)))
+	}
 	if c.since = cmp.Or(c.since, q.now()); q.waited[c.did].handle == c.handle {
 		c.since = q.waited[c.did].since
 		delete(q.waited, c.did)

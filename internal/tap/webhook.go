@@ -106,7 +106,7 @@ func (s *Service) postWhileHome(ctx context.Context, requests *openRequests, pos
 }
 
 // renew lets a hub post only while its home has lately named it as the consumer's holder. A node that is cut off,
-// or wakes from a pause, must not post old events once the next hub's hold has ended.
+// or wakes from a pause, must not post old events once the next hub has ceased to reckon with them.
 func (s *Service) renew(h *hub, p *poster) {
 	for ; h.ctx.Err() == nil; syncx.Sleep(h.ctx, renewEvery) {
 		own, _ := h.sub.Connection(h.home)
@@ -152,16 +152,38 @@ func newPoster(cfg Config, q *queue, requests *openRequests) *poster {
 	p := &poster{cfg: cfg, requests: requests, outbox: newOutbox(q), warnings: rate.Sometimes{Interval: slowestRetry}, client: http.Client{
 		// Most redirects turn a POST into a GET, whose 200 would ack an event that nobody has seen.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: postsAtOnce, IdleConnTimeout: postTimeout, TLSHandshakeTimeout: postTimeout, ForceAttemptHTTP2: true,
-			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				return cmp.Or(cfg.Webhook.Net, machine.TCP).Dial(ctx, &net.Dialer{Timeout: postTimeout}, address)
-			},
-		},
 	}}
+	p.client.Transport = &http.Transport{
+		Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: postsAtOnce, IdleConnTimeout: postTimeout, TLSHandshakeTimeout: postTimeout, ForceAttemptHTTP2: true,
+		// A request that fails ends its connection, and so all that the kernel has of it. In HTTP/2 only the pings do that.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: postTimeout / 2, PingTimeout: postTimeout / 2},
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			conn, err := cmp.Or(cfg.Webhook.Net, machine.TCP).Dial(ctx, &net.Dialer{Timeout: postTimeout}, address)
+			if err != nil {
+				return nil, err
+			}
+			resetOnClose(conn)
+			return leasedConn{conn, p}, nil
+		},
+	}
 	p.renewed.Store(new(time.Time))
 	return p
 }
+
+// leasedConn writes only under its poster's lease. A dial and a handshake come between a request's start and its first byte.
+type leasedConn struct {
+	net.Conn
+	poster *poster
+}
+
+func (c leasedConn) Write(b []byte) (int, error) {
+	if !c.poster.leased() {
+		return 0, errLeaseOver
+	}
+	return c.Conn.Write(b)
+}
+
+func (p *poster) leased() bool { return time.Since(*p.renewed.Load()) <= leaseFor }
 
 func (p *poster) run(ctx context.Context) {
 	defer p.client.CloseIdleConnections()
@@ -180,7 +202,7 @@ func (p *poster) run(ctx context.Context) {
 }
 
 func (p *poster) awaitLease(ctx context.Context) bool {
-	for time.Since(*p.renewed.Load()) > leaseFor && syncx.Sleep(ctx, reattachWait) {
+	for !p.leased() && syncx.Sleep(ctx, reattachWait) {
 	}
 	return ctx.Err() == nil
 }
@@ -212,7 +234,24 @@ func (p *poster) request(ctx context.Context, d *delivery) (took time.Duration, 
 	posting, hangUp := context.WithTimeoutCause(p.requests.ctx, postTimeout, errNoAnswer)
 	defer hangUp()
 	err := d.form.post(posting, d.event, p.post)
+	p.doubt(ctx, d, began, err)
 	return time.Since(began), err
+}
+
+// doubt follows each request. One that the app has answered is over, but the next hub may have overtaken it.
+func (p *poster) doubt(ctx context.Context, d *delivery, began time.Time, err error) {
+	l, now, slow := p.outbox.ledger, time.Now(), time.Since(began) > leaseFor
+	switch {
+	case isUnsent(err):
+	case err == nil && slow && (ctx.Err() != nil || !p.leased()):
+		l.report(d.event, now, true)
+	case err == nil:
+	case !p.outbox.doubt(d):
+		l.report(d.event, now.Add(p.outbox.doubtFor), true)
+	}
+	if err != nil && !isUnsent(err) && slow { // It has most likely arrived at once, so the app can be right sooner.
+		l.report(d.event, began.Add(p.outbox.doubtFor-leaseFor), false)
+	}
 }
 
 var errNoAnswer = fmt.Errorf("it has not answered in %v", postTimeout)

@@ -39,7 +39,7 @@ const (
 	TagAdmitted  = 'D' // name -> a mark of when an operator dropped or resumed that consumer
 	TagErasure   = 'E' // position of a purge -> the newest of the repo's entries that is left
 	TagLoad      = 'L' // load number -> DID
-	TagMark      = 'M' // consumer, any branch, load number, position -> withheld or not; then slot -> HandleCheck
+	TagMark      = 'M' // consumer, any branch, load number, position -> withheld or not; then slot -> HandleCheck; then position -> Doubt
 	TagConsumer  = 'N' // consumer -> Consumer
 	TagFork      = 'T' // the remainder of a timeline -> Fork
 	TagAside     = 'X' // what is kept of erased accounts for some consumers; see aside.go

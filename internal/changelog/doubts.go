@@ -1,0 +1,132 @@
+package changelog
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/store"
+)
+
+// Tap's app may apply an old copy of an event after a newer event. So the shard keeps a doubt until no such copy can be left, and then
+// puts a notice in the log, at which the reader sends a mend (mend.go). A doubt that waits needs nothing of the log, so it holds no ack back.
+
+const (
+	// mendNotice is the upTo of that notice.
+	mendNotice = math.MaxUint32
+	// saidAtOnce bounds one step of [Consumers.Doubt]. A path has up to 830 bytes.
+	saidAtOnce = 1024
+	// damagedWait is how long a doubt waits again if its repo cannot be read.
+	damagedWait = time.Minute
+)
+
+// Doubting adds doubts to Tap's consumer. It needs version.Eighth.
+type Doubting struct {
+	Doubts []store.Doubt
+	// Waits says for each of them how long an old copy may yet be applied.
+	Waits []time.Duration
+}
+
+// Doubt stores them, gives some that have waited their mends, and forgets some whose mends are acked. It reports whether more
+// of that is due. Anyone may add doubts, since a node that wakes from a pause knows of copies that the present hub does not.
+func (cs *Consumers) Doubt(u Update, in Doubting) (more bool, _ error) {
+	c := cs.byName[tapName]
+	if c == nil || c.Dropped != 0 {
+		return false, nil
+	}
+	log := &u.Header.Changes
+	wait := func(d store.Doubt, by time.Duration) {
+		u.PutDoubt(c.ID, store.DoubtKey{At: PositionAt(u.Now.Add(by)), Serial: Tick(log, u.Now)}, d)
+	}
+	for i, d := range in.Doubts {
+		s, err := cs.view.State(d.DID)
+		if err != nil {
+			return false, err
+		} else if s.Status == actor.Erased {
+			d = erasedDoubt(d)
+		}
+		wait(d, in.Waits[i])
+	}
+	var failure error
+	room := saidAtOnce
+	err := dueDoubts(cs.view, c.ID, c.ack.Position, u.Now, func(k store.DoubtKey, d store.Doubt) bool {
+		var s actor.State
+		if s, failure = cs.view.State(d.DID); failure != nil {
+			return false
+		}
+		switch u.DeleteDoubt(c.ID, k); {
+		case k.Mend:
+		case s.Damaged:
+			wait(d, damagedWait)
+		default:
+			notify(u, c.ID, mendNotice)
+			u.PutDoubt(c.ID, store.DoubtKey{Mend: true, At: log.Head}, d)
+		}
+		room -= len(d.Said)
+		return room > 0
+	})
+	if err == nil {
+		err = failure
+	}
+	return room <= 0, err
+}
+
+// dueDoubts calls fn for those that have waited, and those whose mends are acked, until it returns false.
+func dueDoubts(v store.View, consumer uint32, ack Position, now time.Time, fn func(store.DoubtKey, store.Doubt) bool) error {
+	going := true
+	each := func(mends bool, upTo uint64) error {
+		return v.Doubts(consumer, mends, "", func(k store.DoubtKey, d store.Doubt) bool {
+			if k.At <= upTo {
+				going = fn(k, d)
+			}
+			return going && k.At <= upTo
+		})
+	}
+	if err := each(false, PositionAt(now)); err != nil || !going {
+		return err
+	}
+	return each(true, ack.Log)
+}
+
+// HasDueDoubts reports whether [Consumers.Doubt] has something to do for a consumer.
+func HasDueDoubts(v store.View, c store.Consumer, now time.Time) (due bool, _ error) {
+	row, err := v.Ack(c.ID)
+	if err != nil {
+		return false, err
+	}
+	ack, err := decodeAck(row)
+	if err != nil {
+		return false, err
+	}
+	err = dueDoubts(v, c.ID, ack.Position, now, func(store.DoubtKey, store.Doubt) bool { due = true; return false })
+	return due, err
+}
+
+// erasedDoubt has no path and no handle. The account's deletion mends whatever the app holds of it.
+func erasedDoubt(d store.Doubt) store.Doubt {
+	if slices.ContainsFunc(d.Said, func(s store.Said) bool { return s.Status != actor.Deleted }) {
+		d.Said = []store.Said{{Status: actor.Deleted, Undone: true}}
+	}
+	return d
+}
+
+// eraseDoubts takes an erased account's paths out of its doubts, unless it is back.
+func eraseDoubts(v store.View, w *store.Writes, did string) error {
+	s, err := v.State(did)
+	if err != nil || s.Status != actor.Erased {
+		return err
+	}
+	consumers, err := v.Consumers()
+	for _, c := range consumers {
+		for _, mends := range []bool{false, true} {
+			if c.Name == tapName && err == nil {
+				err = v.Doubts(c.ID, mends, did, func(k store.DoubtKey, d store.Doubt) bool {
+					w.PutDoubt(c.ID, k, erasedDoubt(d))
+					return true
+				})
+			}
+		}
+	}
+	return err
+}
