@@ -1,29 +1,10 @@
 package judge
 
-import (
-	"time"
-
-	"github.com/larkfeed/atmirror/audit/record"
-)
-
-// tapHold is how long a record's next event waits behind one that may have gone out twice.
-const tapHold = time.Minute
-
-// latestEvent is the newest that the channel has brought of a record.
-type latestEvent struct {
-	rev, repoRev int // its revision, and the repo's highest until then
-	at           record.Time
-}
-
-// held reports whether the record's next event has waited for this one's hold, or with it for an earlier one's.
-func (a *latestEvent) held(rev int, at record.Time) bool {
-	return a != nil && a.rev < rev && (at.Sub(a.at) >= tapHold || rev < a.repoRev)
-}
+import "github.com/larkfeed/atmirror/audit/record"
 
 // checkChannel replays Tap's channel as its one client got it. Events may come again, but an id names one event, a
 // repo's events first arrive in order, and applying them all in order of arrival gives the true records.
-// Only an event that was held may be passed, and only by those of other records.
-// After an erasure an event may come again under a new id, behind those of later revisions.
+// Soon after an erasure an event may come again under a new id, behind those of later revisions.
 func (j *judge) checkChannel() {
 	type key struct {
 		repo int32
@@ -31,13 +12,13 @@ func (j *judge) checkChannel() {
 	}
 	byID, records := map[uint64]record.Event{}, map[key]record.Digest{}
 	latest, held := make([]int, len(j.rec.Repos)), make([]record.Digest, len(j.rec.Repos))
-	lastCame, arrivals := map[record.Event]record.Time{}, map[key]*latestEvent{}
+	lastCame := map[record.Event]record.Time{}
 	for _, event := range j.rec.Channel {
 		j.Checked["channel events"]++
 		did := j.rec.Repos[event.Repo].DID
 		i, ok := j.find(event.Repo, event.Rev)
 		first, again := byID[event.ID]
-		k, content := key{event.Repo, event.Path}, event
+		content := event
 		content.ID, content.At = 0, 0
 		before, had := lastCame[content]
 		lastCame[content] = event.At
@@ -46,14 +27,12 @@ func (j *judge) checkChannel() {
 			j.violate(Invented, event.At, "the channel: %s at %q", did, event.Rev)
 		case again && first != event:
 			j.violate(WrongChannel, event.At, "id %d names two events, the second of %s at %s", event.ID, did, event.Rev)
-		case !again && i < latest[event.Repo] && !arrivals[k].held(i, event.At) && (!had || !j.mayRenumber(before, event.At)):
+		case !again && i < latest[event.Repo] && (!had || !j.mayRenumber(before, event.At)):
 			j.violate(WrongChannel, event.At, "%s at %s first comes after a later revision", did, event.Rev)
 		default:
 			byID[event.ID], latest[event.Repo] = event, max(latest[event.Repo], i)
 		}
-		if last := arrivals[k]; last == nil || last.rev <= i {
-			arrivals[k] = &latestEvent{i, latest[event.Repo], event.At}
-		}
+		k := key{event.Repo, event.Path}
 		held[event.Repo] += event.Digest - records[k]
 		records[k] = event.Digest
 	}

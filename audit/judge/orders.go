@@ -80,10 +80,10 @@ func (j *judge) missedPurge(held []sim.Rev, t record.Time) bool {
 }
 
 // mayRenumber reports whether an erasure explains why an event that came at one time comes again under a new id.
-// The client acks at once, so only recent events come again, and those that follow a held one. Ids change only until the purge has left the log.
+// The client acks at once, so only recent events come again, and only until the purge has left the log.
 func (j *judge) mayRenumber(before, again record.Time) bool {
-	return again.Sub(before) <= renumberTime+tapHold && slices.ContainsFunc(j.rec.Repos, func(repo record.Repo) bool {
+	return again.Sub(before) <= renumberTime && slices.ContainsFunc(j.rec.Repos, func(repo record.Repo) bool {
 		order := repo.Order
-		return order != nil && order.Erase && order.Given.Start < again && before.Sub(order.Given.End) <= renumberTime
+		return order != nil && order.Erase && order.Given.Start < again && again.Sub(order.Given.End) <= renumberTime
 	})
 }

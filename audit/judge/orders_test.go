@@ -99,9 +99,8 @@ func TestOnlyAnErasureLetsTheChannelGoBackUnderNewIDs(t *testing.T) {
 	require.NotContains(t, replayed(25, 26, 110), WrongChannel)
 	require.Contains(t, replayed(27, 26, 110), WrongChannel, "the erasure came later")
 	require.Contains(t, replayed(25, 26, 100), WrongChannel, "it is no repeat")
-	require.Contains(t, replayed(-31, 26, 110), WrongChannel, "the erasure was long past")
-	require.NotContains(t, replayed(55, 75, 110), WrongChannel, "a hold has kept the saved position")
-	require.Contains(t, replayed(111, 112, 110), WrongChannel, "the event was acked long before")
+	require.Contains(t, replayed(2, 45, 110), WrongChannel, "the erasure is long past")
+	require.Contains(t, replayed(55, 56, 110), WrongChannel, "the event was acked long before")
 }
 
 func TestOnlyACursorThatTheBackupHasGoesOnAfterARestore(t *testing.T) {
