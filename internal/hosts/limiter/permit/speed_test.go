@@ -195,7 +195,7 @@ func TestAccountsWhoseExportsFailKeepNoOtherRepairWaiting(t *testing.T) {
 							return
 						}
 					}
-					syncx.Sleep(r.ctx, wait)
+					syncx.Sleep(r.ctx, wait+wait*time.Duration(subject%100)/60) // Their tries spread out.
 				}
 			}
 			r.wg.Go(func() {
