@@ -45,6 +45,8 @@ type group struct {
 	strained   atomic.Bool          // another replica asks backfill to yield
 	need       atomic.Pointer[need] // set from the start of a snapshot until the replica has caught up
 
+	damagedEntry atomic.Pointer[damagedEntry] // the latest that a follower has asked for
+
 	flushed uint64 // the last entry that is on disk in the data store; it belongs to tidy
 
 	viewMu sync.RWMutex

@@ -2,12 +2,10 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"io"
 	"slices"
 	"sync"
 
-	"github.com/larkfeed/atmirror/internal/replica/raftlog"
 	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -177,17 +175,4 @@ func (req bodyRequest) check(values []byte) (s bulk.Stream, sound bool) {
 		values = values[row.Len:]
 	}
 	return s, sound && len(values) == 0
-}
-
-// checkBodies deals with an entry whose bodies a follower could not get. If they are damaged and it is committed, the log forgets
-// it once the data store has flushed it, and the follower gets a snapshot. Before it is committed, only a new start can cut it off.
-func (g *group) checkBodies(index uint64) error {
-	entries, err := g.log.Entries(index, index+1, 0)
-	if err == nil {
-		err = g.log.CheckBodies(entries[0])
-	}
-	if errors.Is(err, raftlog.ErrDamaged) && index > g.committed.Load() && g.ctx.Err() == nil {
-		return err
-	}
-	return nil
 }

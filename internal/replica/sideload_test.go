@@ -389,6 +389,30 @@ func TestAFollowerThatNeedsADamagedBodyGetsASnapshot(t *testing.T) {
 	require.Positive(t, late.up().Health().Snapshots)
 }
 
+func TestAFollowerKeepsItsCopyIfOnlyTheLeadersBodyIsDamaged(t *testing.T) {
+	t.Parallel()
+	net, machines := bodiesNetwork(t, 3)
+	damaged, sound, late := machines[0], machines[1], machines[2]
+	net.load(0)
+	late.hasPacks(1)
+	late.stop()
+	net.load(1)
+	net.load(2)
+	sound.hasPacks(3)
+	damaged.hasPacks(3)
+	key := packKey(0, packsInEntry)
+	ref, _ := bulk.RefOf(key, []byte(get(damaged.up().db, key)))
+	data, err := damaged.fs.(*memdisk.Disk).UnsafeGetFileDataBuffer(fmt.Sprintf("/node/data/%06d-0.packs", ref.File))
+	require.NoError(t, err)
+	data[ref.Offset] ^= 1
+	net.onLeader(0, transferTo(damaged))
+	net.leader(0, damaged)
+	late.start().wait(2 * handOverTicks)
+	late.hasPacks(3)
+	require.Zero(t, late.up().Health().Snapshots)
+	require.Positive(t, damaged.up().damage.Swap(0))
+}
+
 // firstSideLoaded finds the nth batch of packs in a stopped machine's log.
 func (m *machine) firstSideLoaded(n int) (lean []byte) {
 	log, err := raftlog.Open(raftlog.Options{FS: m.fs, Dir: "/node/log", SegmentBytes: 1 << 20})
