@@ -2,6 +2,7 @@ package change
 
 import (
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
@@ -17,10 +18,34 @@ const sideLoadBytes = 64 << 10
 // entryBodyBytes is about the most that a part refers to. A follower that is behind can do nothing until it has all of that.
 const entryBodyBytes = 2 << 20
 
+const pinPatience = 5 * time.Second
+
 // bodies is what a change has side-loaded.
 type bodies struct {
 	spreading sync.WaitGroup
 	bytes     int // to which its writes point
+	since     time.Time
+	pins      []func() // release the files that those are in
+}
+
+// strain stops holding a change that has had bodies for pinPatience. Their files hold other repos too, and no erasure can rewrite those meanwhile.
+func (p *Prepared) strain() string {
+	if len(p.bodies.pins) > 0 && time.Since(p.bodies.since) >= pinPatience {
+		return ""
+	}
+	return p.shard.Log.Strain()
+}
+
+// unpinWith returns a release that also lets go of the bodies so far, which the log is about to take over.
+func (p *Prepared) unpinWith(release func()) func() {
+	pins := p.bodies.pins
+	p.bodies.pins = nil
+	return func() {
+		for _, unpin := range pins {
+			unpin()
+		}
+		release()
+	}
 }
 
 // sideLoad sends the packs and stages among the writes to the replicas' files, and leaves pointers in their place.
@@ -33,7 +58,7 @@ func (p *Prepared) sideLoad() error {
 	if bytes < sideLoadBytes {
 		return nil
 	}
-	leaveRoom, err := sched.Propose(p.ctx, p.shard.Log.Strain, 0, bytes)
+	leaveRoom, err := sched.Propose(p.ctx, p.strain, 0, bytes)
 	if err != nil {
 		return err
 	}
@@ -42,10 +67,13 @@ func (p *Prepared) sideLoad() error {
 		leaveRoom()
 		p.bodies.spreading.Done()
 	})
+	release = sync.OnceFunc(release)
 	if p.release = append(p.release, release); len(lean) == len(whole) {
 		return nil
+	} else if len(p.bodies.pins) == 0 {
+		p.bodies.since = time.Now()
 	}
-	p.bodies.bytes += bytes
+	p.bodies.bytes, p.bodies.pins = p.bodies.bytes+bytes, append(p.bodies.pins, release)
 	p.Writes.Reset()
 	for r := batchrepr.Read(lean); len(r) > 0; {
 		kind, k, value, _, _ := r.Next()

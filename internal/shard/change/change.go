@@ -118,7 +118,10 @@ func (p *Prepared) admit() (release func(), err error) {
 	if err := p.awaitBodies(); err != nil {
 		return nil, err
 	}
-	return sched.Propose(p.ctx, p.shard.Log.Strain, p.Writes.Rows(), p.Writes.Len())
+	if release, err = sched.Propose(p.ctx, p.strain, p.Writes.Rows(), p.Writes.Len()); err != nil {
+		return nil, err
+	}
+	return p.unpinWith(release), nil
 }
 
 // NewID names a copy, a stage or a run.
