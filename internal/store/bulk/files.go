@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strconv"
@@ -22,6 +23,9 @@ import (
 
 // A file ends with the write that takes it to this size. Small files of stages die sooner.
 var usualFileBytes = [kinds]int64{256 << 20, 16 << 20}
+
+// Each start skips up to so many numbers. The newest files may be missing, and rows that name those must not find others.
+const mostSkipped = 1 << 24
 
 var kindNames = [kinds]string{"packs", "stages"}
 
@@ -102,6 +106,7 @@ func Open(db *pebble.DB, o Options) (*Files, error) {
 			})
 		}
 	}
+	f.next += File(rand.IntN(mostSkipped))
 	opened.Store(reflect.ValueOf(db).Pointer(), f)
 	return f, sizes.Wait()
 }

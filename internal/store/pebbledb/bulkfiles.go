@@ -36,7 +36,7 @@ func (b *bulkFS) open(db *pebble.DB, o bulk.Options) error {
 func (b *bulkFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == flushCategory {
 		if err := b.files.Load().SyncAll(); err != nil {
-			return nil, err
+			panic(err) // No flush can follow, and Pebble would try for ever. The Raft log has what the store lacks.
 		}
 	}
 	return b.FS.Create(name, category)
