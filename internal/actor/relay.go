@@ -192,6 +192,16 @@ func (r *Repo) Relayed(w World, c Claim) {
 	}
 }
 
+// RelayListed is Relayed for a row. That may be older than an event which has just lifted its takedown, so the relay is asked.
+func (r *Repo) RelayListed(w World, c Claim) {
+	justLifted := (r.Said == "" || r.Takedowns.of(c.Relay) == lifted) && r.ActivatedOn != 0 && w.Wall() < r.ActivatedOn.Add(maxLag)
+	if justLifted && c.TakenDown() && !r.HeldBy(c.Relay) && !r.Removed() && !r.ignores(w) {
+		r.askHost()
+	} else {
+		r.Relayed(w, c)
+	}
+}
+
 // Cleared notes that a relay lists the account as active, so that it need not be
 // asked before the first load.
 func (r *Repo) Cleared(w World, relay string) {
