@@ -78,10 +78,19 @@ var ErrMayBeLifted = errors.New("the list has lines with no time, and the mirror
 // CheckReturns refuses undated lines whose orders may have been lifted without a trace.
 func (s *Service) CheckReturns(ctx context.Context, lines []orders.Order) error {
 	undated := slices.DeleteFunc(slices.Clone(lines), func(o orders.Order) bool { return !o.Undated() })
-	if len(undated) == 0 || s.cfg.Cluster.RunsOlderThan(ctx, version.Seventh) { // Such a node could not answer.
+	if len(undated) == 0 {
 		return nil
 	}
+	older := s.cfg.Cluster.RunsOlderThan(ctx, version.Seventh) // Such a node cannot answer, and then any line may be.
+	if older {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, patience)
+		defer cancel()
+	}
 	returned, err := s.askHomes(ctx, s.cfg.Returned, undated)
+	if err != nil && older {
+		returned, err = undated, nil
+	}
 	if err != nil || len(returned) == 0 {
 		return err
 	}

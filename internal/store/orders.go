@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
+	"github.com/larkfeed/atmirror/internal/store/internal/pack"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -99,14 +100,28 @@ func (v View) Returned(list []orders.Order) (returned []orders.Order, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	early := h.EarlyList() != 0 || v.hasEarlyPacks()
 	for _, o := range list {
-		if may, err := v.mayBeLifted(o, h.EarlyList() != 0); err != nil {
+		if may, err := v.mayBeLifted(o, early); err != nil {
 			return nil, err
 		} else if may {
 			returned = append(returned, o)
 		}
 	}
 	return returned, nil
+}
+
+// hasEarlyPacks tells the age of a shard whose raise to version 6 left no mark. That version also brought the packs'
+// checksums, and the oldest copies, which come first, keep their packs for as long as their owners leave them alone.
+func (v View) hasEarlyPacks() (found bool) {
+	left := 64
+	_ = v.ScanValues(v.Shard.Key(kv.TagPack), nil, func(_, packed []byte) error { // Damage must not stop an order.
+		if found, left = len(pack.WithoutSum(packed)) == len(packed), left-1; found || left == 0 {
+			return errStop
+		}
+		return nil
+	})
+	return found
 }
 
 // mayBeLifted knows of a purge and a second load. But an unhide, or a lifting before the first load, left nothing. So in a shard from those days any may be.

@@ -104,6 +104,17 @@ func TestAnImportHidesNobodyWhoWasUnhiddenBeforeVersion6InAMirrorWithoutAList(t 
 	require.NoError(t, node.Exclude(t.Context(), query.Exclusions{Orders: orders.List{Untracked: []string{trackedLate}}.Lines(orders.Place(time.Now().UnixMicro()))}))
 }
 
+// raised/node is unlisted/node after the fifth release has raised it to version 6, which left no mark of its age.
+func TestAnImportUndoesNoLiftingInAMirrorThatTheFifthReleaseRaised(t *testing.T) {
+	t.Parallel()
+	node := mustStartChosen(t, copyNode(t, liftings+"/raised"), query.Exclusions{})
+	for _, stale := range []query.Exclusions{{Blocked: []string{unhidden}}, {Untracked: []string{retracked}}, {Untracked: []string{trackedLate}}, {Erased: []string{trackedLate}}} {
+		require.ErrorIs(t, node.Exclude(t.Context(), stale), settings.ErrMayBeLifted, "%+v", stale)
+		require.Zero(t, excluded(t, node))
+	}
+	require.NoError(t, node.Exclude(t.Context(), query.Exclusions{Orders: orders.List{Blocked: []string{unhidden}}.Lines(orders.Place(time.Now().UnixMicro()))}))
+}
+
 func TestADatedListThatWasLiftedBeforeVersion6StillStartsAndUndoesNothing(t *testing.T) {
 	t.Parallel()
 	dir := copyNode(t, liftings)
