@@ -91,7 +91,7 @@ func TestAMistakeThatShowsOnlyAtTheStartIsOneOfUsage(t *testing.T) {
 	const secret = " --secret=0123456789abcdef"
 	for _, flags := range []string{
 		"--listen=2480", "--listen=0.0.0.0:0", "--peer-listen=127.0.0.1:0 --join=127.0.0.1:1 --secret=short", "--peer-listen=2481 --join=127.0.0.1:1" + secret,
-		"--relay=http://127.0.0.1:1/xrpc", "--relay-is-host=http://127.0.0.1:9", "--chosen --whole-network",
+		"--peer-listen=127.0.0.1:0" + secret, "--relay=http://127.0.0.1:1/xrpc", "--relay-is-host=http://127.0.0.1:9", "--chosen --whole-network",
 	} {
 		_, err := runBriefly(t, slices.Concat([]string{"run", "--config", write(t, required), "--listen=127.0.0.1:0", "--shards=1"}, strings.Fields(flags))...)
 		require.ErrorAs(t, err, &usageError{}, flags)

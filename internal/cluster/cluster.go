@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/usage"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -186,10 +187,10 @@ func (c *Cluster) openDisk() (fresh bool, err error) {
 			return false, err
 		}
 		if !cfg.listens() && len(l.Nodes) > 1 {
-			return false, fmt.Errorf("%s belongs to a cluster of %d nodes: start this node with --peer-listen and the cluster's secret", cfg.Dir, len(l.Nodes))
+			return false, usage.Mistake(fmt.Errorf("%s belongs to a cluster of %d nodes: start this node with --peer-listen and the cluster's secret", cfg.Dir, len(l.Nodes)))
 		}
 	} else if cfg.listens() && len(cfg.Join) == 0 {
-		return false, errors.New("an empty node with --peer-listen needs --join: list the cluster's nodes, or only this one to create a cluster of one")
+		return false, usage.Mistake(errors.New("an empty node with --peer-listen needs --join: list the cluster's nodes, or only this one to create a cluster of one"))
 	}
 	bulk.Of(cfg.DB).Allow(func() bool { return c.view.Load() != nil && c.ActiveVersion() >= version.Eighth })
 	c.host, err = replica.Open(replica.Config{
