@@ -75,6 +75,12 @@ func TestConsumersOfFormat6GoOnFromTheirCursors(t *testing.T) {
 	consumersGoOn(t.Context(), t, copyNode(t, "testdata/consumers-6"), "testdata/consumers-6")
 }
 
+// The sixth release wrote testdata/consumers-7 likewise.
+func TestConsumersOfFormat7GoOnFromTheirCursors(t *testing.T) {
+	t.Parallel()
+	consumersGoOn(t.Context(), t, copyNode(t, "testdata/consumers-7"), "testdata/consumers-7")
+}
+
 // savedConsumer is what a consumer has saved.
 type savedConsumer struct {
 	Cursor string

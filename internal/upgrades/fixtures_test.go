@@ -17,6 +17,7 @@ import (
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/backlinks"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
+	"github.com/larkfeed/atmirror/internal/version"
 	"github.com/larkfeed/atmirror/larkfeed"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -80,7 +81,7 @@ func writeFixture(t *testing.T, dir string) {
 			}
 		}
 	}
-	want := contents{Larkfeed: larkfeed.Config.Version, AllApps: true, Replies: map[string]string{}, Feed: backlog(t, m.Engine, 0)}
+	want := contents{Version: version.Newest, Larkfeed: larkfeed.Config.Version, AllApps: true, Replies: map[string]string{}, Feed: backlog(t, m.Engine, 0)}
 	for _, path := range paths {
 		want.Replies[path] = reply(t, m.Engine, path)
 	}

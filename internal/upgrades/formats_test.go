@@ -41,11 +41,13 @@ import (
 
 // contents is what a stored mirror must serve.
 type contents struct {
+	Version  int               `json:",omitempty"` // the cluster's, from 7 on
 	Larkfeed int               // its version
 	AllApps  bool              `json:",omitempty"`
 	Chosen   bool              `json:",omitempty"`
 	Labelers []string          `json:",omitempty"`
 	Replies  map[string]string // a digest of the reply to each GET
+	Pages    map[string]string `json:",omitempty"` // likewise for GETs with a cursor that the release gave, less the next cursor
 	Rows     string            `json:",omitempty"` // a digest of the rows of a Larkfeed that this program no longer has
 	Rebuilt  string            `json:",omitempty"` // is in the paths that may fail at first, since their app is built again
 	Feed     []string          // the changes that its consumer has not acknowledged, sorted
@@ -100,7 +102,7 @@ func TestRestoresAReleasedBackup(t *testing.T) {
 // Each release made its chain of the node in testdata/formats: first before the traffic, and last at the end.
 func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 	t.Parallel()
-	for _, format := range []string{"2", "3", "4", "5", "5-chosen", "6", "6-chosen"} {
+	for _, format := range []string{"2", "3", "4", "5", "5-chosen", "6", "6-chosen", "7", "7-chosen"} {
 		t.Run(format, func(t *testing.T) {
 			t.Parallel()
 			chain, err := backup.OpenChain("testdata/backup-" + format + "/changes.backup")
@@ -111,7 +113,7 @@ func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 			dir, want := t.TempDir(), contentsOf(t, "testdata/formats/"+format)
 			require.NoError(t, atmirror.Restore(t.Context(), atmirror.Config{Dir: dir, NoExclusions: true, Logger: slog.New(slog.DiscardHandler)}, &whole))
 			engine := startOffline(t.Context(), t, want.config(dir))
-			requireRaised(t, engine)
+			want.requireVersion(t, engine)
 			want.requireReplies(t, engine)
 			requireResumed(t, engine, want.Feed)
 		})
@@ -121,7 +123,7 @@ func TestRestoresAReleasedChainOfBackups(t *testing.T) {
 // From the fourth on, each release wrote the same chain to a bucket, whose objects are in the zip file.
 func TestRestoresAReleasedBucket(t *testing.T) {
 	t.Parallel()
-	for _, format := range []string{"4", "5", "5-chosen", "6", "6-chosen"} {
+	for _, format := range []string{"4", "5", "5-chosen", "6", "6-chosen", "7", "7-chosen"} {
 		t.Run(format, func(t *testing.T) {
 			t.Parallel()
 			objects, err := zip.OpenReader("testdata/backup-" + format + "/bucket.zip")
@@ -220,13 +222,16 @@ func (c contents) requireReplies(t *testing.T, engine *atmirror.Engine) {
 		}
 		require.Equal(t, digest, got, path)
 	}
+	for path, digest := range c.Pages {
+		require.Equal(t, digest, reply(t, engine, path, nextCursor), path)
+	}
 }
 
 // servesContents checks a node's answers as soon as it is ready, and again once its upgrade has ended.
 func servesContents(ctx context.Context, t *testing.T, dir, fixture string) {
 	want := contentsOf(t, fixture)
 	engine := startOffline(ctx, t, want.config(dir))
-	requireRaised(t, engine)
+	want.requireVersion(t, engine)
 	want.requireReplies(t, engine)
 	require.Equal(t, want.Feed, backlog(t, engine, len(want.Feed)))
 	awaitUpgrade(t, engine)
@@ -249,13 +254,17 @@ func awaitUpgrade(t *testing.T, engine *atmirror.Engine) {
 // mark is left out of a reply, since a node that reaches nobody may well say that it lacks something.
 var mark = regexp.MustCompile(`,"partial":\[[^]]*\]`)
 
-func reply(t *testing.T, engine *atmirror.Engine, path string) string {
+var nextCursor = regexp.MustCompile(`,"cursor":("[^"]*"|null)`)
+
+func reply(t *testing.T, engine *atmirror.Engine, path string, without ...*regexp.Regexp) string {
 	res, err := http.Get("http://" + engine.Addr() + path)
 	require.NoError(t, err)
 	defer res.Body.Close()
 	body, err := io.ReadAll(res.Body)
 	require.NoError(t, err)
-	body = mark.ReplaceAll(body, nil)
+	for _, part := range append(without, mark) {
+		body = part.ReplaceAll(body, nil)
+	}
 	return fmt.Sprintf("%d %d %.8x", res.StatusCode, len(body), sha256.Sum256(body))
 }
 

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -28,6 +30,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
 	"github.com/larkfeed/atmirror/internal/version"
+	"github.com/larkfeed/atmirror/larkfeed"
 )
 
 const secret = "a secret for tests only"
@@ -84,14 +87,46 @@ func TestBesideAnOldClusterANodeExitsWithItsDiskUntouched(t *testing.T) {
 	}
 }
 
-// requireRaised expects the oldest version that runs, so that the last release can still take over.
-func requireRaised(t *testing.T, engine *atmirror.Engine) {
+// requireVersion expects the data's own version, or else the oldest that runs, so that an earlier release can still take over.
+func (c contents) requireVersion(t *testing.T, engine *atmirror.Engine) {
 	resp, err := http.Get("http://" + engine.Addr() + "/v1/cluster")
 	require.NoError(t, err)
 	defer resp.Body.Close()
 	var status struct{ Version cluster.VersionStatus }
 	require.NoError(t, json.NewDecoder(resp.Body).Decode(&status))
-	require.Equal(t, []int{version.Oldest, version.Oldest}, []int{status.Version.Active, status.Version.Required})
+	want := max(c.Version, version.Oldest)
+	require.Equal(t, []int{want, want}, []int{status.Version.Active, status.Version.Required})
+}
+
+// Larkfeed is built again at the raise, so its clients' cursors go from one version of it to the next.
+func TestARaiseToTheNewestVersionChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	for _, format := range []string{"6", "7", "7-chosen"} {
+		t.Run(format, func(t *testing.T) {
+			t.Parallel()
+			fixture := "testdata/formats/" + format
+			want, dir := contentsOf(t, fixture), copyNode(t, fixture)
+			engine := startOffline(t.Context(), t, want.config(dir))
+			resp, err := http.Post("http://"+engine.Addr()+"/v1/cluster/raise-version", "", nil)
+			require.NoError(t, err)
+			require.NoError(t, resp.Body.Close())
+			require.Equal(t, http.StatusOK, resp.StatusCode)
+			mirrortest.Eventually(t, func(c *assert.CollectT) {
+				built, err := engine.Reader("larkfeed").Version(t.Context())
+				require.NoError(c, err)
+				require.Equal(c, larkfeed.Config.Version, built)
+			})
+			maps.DeleteFunc(want.Replies, func(path, _ string) bool { return strings.HasPrefix(path, "/larkfeed/search") }) // They have new cursors.
+			want.Version = version.Newest
+			want.requireReplies(t, engine)
+
+			require.NoError(t, engine.Close())
+			engine = startOffline(t.Context(), t, want.config(dir))
+			want.requireVersion(t, engine)
+			want.requireReplies(t, engine)
+			require.Equal(t, want.Feed, backlog(t, engine, len(want.Feed)))
+		})
+	}
 }
 
 // Version 5 kept no trace of a track, and a recovery has only the orders to go by.
