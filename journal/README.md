@@ -209,6 +209,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 
 - [A cluster version](cluster-version.md)
 - [No cluster runs below version 6](oldest-running-version.md)
+- [Version 8](version-8.md)
 - [An upgrade under faults, and on a real directory](upgrade-faults.md)
 
 ## How we test and measure

@@ -1,6 +1,6 @@
 # A cluster version
 
-Base: 886c3343
+Base: d3119853
 
 `scenarios/upgrade/run.sh` builds that commit, and upgrades a cluster from it to the checkout.
 

@@ -30,7 +30,7 @@ func (w *world) packsAndStages() (filed, inline int) {
 }
 
 // The last release must be able to take the directory back until the version is raised.
-func TestPacksGoIntoFilesOnlyFromVersion7(t *testing.T) {
+func TestPacksGoIntoFilesOnlyFromVersion8(t *testing.T) {
 	w := newWorld(t, sized(61, 4, 3000), quiet, oneShard, atVersion(version.Seventh))
 	w.sound()
 	w.start(atVersion(version.Newest))

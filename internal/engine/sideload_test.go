@@ -13,7 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
-func TestALoadsPacksStayOutOfTheLogFromVersion7(t *testing.T) {
+func TestALoadsPacksStayOutOfTheLogFromVersion8(t *testing.T) {
 	for _, v := range []int{version.Seventh, version.Eighth} {
 		t.Run(fmt.Sprint(v), func(t *testing.T) {
 			w := newWorld(t, sized(63, 2, 20000), quiet, oneShard, atVersion(v))

@@ -36,8 +36,8 @@ func versionOfBulkIn(batch []byte) (needed int) {
 	return needed
 }
 
-// isPackedPage knows a stage's by the mark of its first block, in the bits that are zero in older ones.
+// isPackedPage knows a stage's or a merged layer's by the mark of its first block, in the bits that are zero in older ones.
 func isPackedPage(r kv.Row) bool {
 	const partAt, markAt = 3 + 8, 3
-	return len(r.Key) > partAt && r.Key[2] == kv.TagStage && r.Key[partAt] == 'b' && len(r.Value) > markAt && r.Value[0] == 1 && r.Value[markAt]&0x1f != 0
+	return len(r.Key) > partAt && (r.Key[2] == kv.TagStage || r.Key[2] == kv.TagMerged) && r.Key[partAt] == 'b' && len(r.Value) > markAt && r.Value[0] == 1 && r.Value[markAt]&0x1f != 0
 }

@@ -58,3 +58,21 @@ func TestMergesChangeNoFingerprint(t *testing.T) {
 	m.MergeAll()
 	require.Greater(t, len(differing()), 1)
 }
+
+// A node of version 7 sends no number of layers, and ignores one.
+func TestDigestsForVersion7CoverTheOpenLayer(t *testing.T) {
+	m := NewAppModel(storetest.NewDisk(t, 1)).Lead()
+	m.Draft(1, 4000, 1).Publish()
+	m.Draft(2, 10, 1).Publish()
+	digests, published, err := Digests(m.View, nil, 1000, false, time.Now())
+	require.NoError(t, err)
+	require.Zero(t, published)
+	differing := func() []int {
+		places, err := Differing(m.View, nil, digests, 0, time.Now())
+		require.NoError(t, err)
+		return places
+	}
+	require.Empty(t, differing())
+	m.Draft(2, 10, 1).Publish()
+	require.NotEmpty(t, differing())
+}
