@@ -59,7 +59,7 @@ func (r *Repo) Replayed(last uint32, skipped AppSet) {
 // Wake ends every wait that has run out.
 func (r *Repo) Wake(w World) {
 	due := func(t Time) bool { return t != 0 && t <= w.Now }
-	if due(r.HintAt) && r.Hint > r.Rev {
+	if r.HintIsDue(w) {
 		r.followHint(w)
 	}
 	if due(r.PollAt) {

@@ -194,7 +194,7 @@ func (r *Router) interrupted() bool {
 }
 
 // Tail is one shard's subscription, carried on across changes of reader. Only
-// Behind and Current may be called concurrently.
+// Behind, Current and Works may be called concurrently.
 type Tail struct {
 	router  *Router
 	shard   int
@@ -286,6 +286,9 @@ func (t *Tail) Current() bool {
 	through := atp.Seq(t.through.Load())
 	return st.Works() && !st.Resuming && (through == origin || st.Seq >= max(through, origin)) && !t.Behind()
 }
+
+// Works is [Status.Works] of the stream.
+func (t *Tail) Works() bool { return t.router.Status().Works() }
 
 // Close ends the subscription.
 func (t *Tail) Close() {

@@ -9,20 +9,15 @@ import (
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// The whole shard waits a little for a source that has a gap or falls behind. One that keeps doing so beside a sound relay holds up only its own frames.
+// The whole shard waits a little for a source that has a gap. One that keeps doing so beside a sound relay holds up only its own frames.
 
-const (
-	// Faults less than faultMemory apart are one run.
-	faultMemory = time.Minute
-	// behindPatience is how long such a run of being behind may put repairs off.
-	behindPatience = time.Minute
-)
+// Faults less than faultMemory apart are one run.
+const faultMemory = time.Minute
 
 // faults is what has lately gone wrong with a stream.
 type faults struct {
-	lostAt, lostAgainAt   actor.Moment
-	ownGapAt              actor.Moment // the last gap that the shard did not share
-	behindSince, behindAt actor.Moment
+	lostAt, lostAgainAt actor.Moment
+	ownGapAt            actor.Moment // the last gap that the shard did not share
 }
 
 func (s *stream) hasSoundPeer() bool {
@@ -58,25 +53,4 @@ func (r *repo) afterGap(gap actor.Time, ev *verify.Event) {
 	if gap != 0 && ev.Rev > r.Rev {
 		r.AfterGap(r.l.world(), gap)
 	}
-}
-
-// streamBehind reports whether a commit that a listing shows may simply not
-// have had its turn yet.
-func (l *Leader) streamBehind() (behind bool) {
-	for _, s := range l.streams {
-		behind = s.isAwaited() || behind
-	}
-	return behind
-}
-
-func (s *stream) isAwaited() bool {
-	if sub := s.sub.Load(); sub != nil && !(*sub).Behind() && !s.slow() {
-		return false
-	}
-	f, now := &s.faults, s.l.clock.now()
-	if f.behindAt.Load().Add(faultMemory) <= now {
-		f.behindSince.Store(now)
-	}
-	f.behindAt.Store(now)
-	return now < f.behindSince.Load().Add(behindPatience) || !s.hasSoundPeer()
 }

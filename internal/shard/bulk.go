@@ -79,7 +79,7 @@ func (l *Leader) tryBulk(ctx context.Context, b change.Bulk) error {
 	_, err = l.call(b.DID, func(r *repo) {
 		r.Thaw()
 		if failure == nil {
-			failure = b.Check(&r.Repo, true)
+			failure = r.checkBulk(b, true)
 		}
 		if failure == nil && b.Settled {
 			failure = r.settle()
@@ -98,6 +98,14 @@ func (l *Leader) tryBulk(ctx context.Context, b change.Bulk) error {
 	return errors.Join(err, failure)
 }
 
+// checkBulk is b.Check. The commits that come while an operator's resync is prepared do not call it off, or a busy repo would never have one.
+func (r *repo) checkBulk(b change.Bulk, publishing bool) error {
+	if b.Downloaded && (!publishing || !r.Forced) && r.spareInbox() {
+		return actor.ErrVoid
+	}
+	return b.Check(&r.Repo, publishing)
+}
+
 // failedUnder is the failure of a large change, with the account's status as it began.
 type failedUnder struct {
 	error
@@ -112,7 +120,7 @@ func (l *Leader) freeze(b change.Bulk) (base actor.State, err error) {
 	t, err := l.call(b.DID, func(r *repo) {
 		if r.Frozen {
 			refusal = errFrozen
-		} else if refusal = b.Check(&r.Repo, false); refusal == nil {
+		} else if refusal = r.checkBulk(b, false); refusal == nil {
 			r.Freeze()
 			r.rewritten, base = nil, r.State
 		}

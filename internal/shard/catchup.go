@@ -54,9 +54,10 @@ func (r *repo) isBacklog(frame []byte) bool {
 	return made.IsZero() || time.Since(made) > staleness.Promised
 }
 
-// joinsBacklog reports whether a live event goes behind those that the repo is catching up with.
+// joinsBacklog reports whether a live event goes behind those whose review is due or under way. It would look like a gap.
 func (r *repo) joinsBacklog(ev *verify.Event) bool {
-	return r.catchUp.on && r.Review && r.Served() && ev.Rev > r.Rev
+	due := r.Inbox > 0 && !r.Frozen && !r.Parked() && !r.Damaged && !r.Lacks()
+	return (r.catchUp.on || due) && r.Review && r.Served() && ev.Rev > r.Rev
 }
 
 func (l *Leader) catchUpInboxes() error {
@@ -89,11 +90,4 @@ func (l *Leader) catchUpInbox(did string) error {
 		})
 	}
 	return err
-}
-
-// wake calls for no fetch of a listed revision that the backlog may have.
-func (r *repo) wake(w actor.World) {
-	w.StreamBehind = w.StreamBehind || r.catchUp.on
-	r.l.fail(r.awaitRelays(w))
-	r.Wake(w)
 }

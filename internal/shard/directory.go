@@ -74,9 +74,9 @@ func (l *Leader) OwnDelay() time.Duration {
 
 func (l *Leader) streamsAreCurrent() bool {
 	for _, s := range l.streams {
-		if sub := s.sub.Load(); sub == nil || !(*sub).Current() {
+		if sub := s.sub.Load(); sub == nil || !(*sub).Current() || s.slow() {
 			return false
 		}
 	}
-	return !l.streamBehind()
+	return true
 }

@@ -96,13 +96,12 @@ type Env struct {
 	// Cover says whether hosts' own streams make up for late relays.
 	Cover staleness.Cover
 
-	lookups    lookupBudget
-	replaced   replacedBudget
-	listed     discovery.Listings
-	committed  committedHosts
-	awake      awakeClock
-	last       lastCommit // from any stream
-	lastByHost sync.Map   // host -> *lastCommit
+	lookups   lookupBudget
+	replaced  replacedBudget
+	listed    discovery.Listings
+	committed committedHosts
+	seenHosts sync.Map // host -> *seenHost
+	lateness  sync.Map // a source's origin -> *lateness
 }
 
 // LogLimits bound the change log.
@@ -140,5 +139,6 @@ type Tail interface {
 	Next(context.Context) (firehose.Batch, error)
 	Behind() bool
 	Current() bool
+	Works() bool
 	Close()
 }

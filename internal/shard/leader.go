@@ -61,7 +61,7 @@ type Leader struct {
 	spot          spotChecks
 	ordering      atomic.Bool // orderSweeps is running
 	streams       []*stream
-	overtaken     actor.Moment // the date at which a commit from a host's stream last had to wait
+	misses        misses
 	timers        timers
 	expected      expected
 	backlog       backlog
@@ -145,8 +145,8 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	l.watchStaleness(&header)
 	l.folds = make(chan foldRequest, 1024)
 	l.timers.wake = syncx.NewSignal()
-	for _, src := range env.Sources {
-		l.streams = append(l.streams, &stream{l: l, source: src})
+	for i, src := range env.Sources {
+		l.streams = append(l.streams, l.newStream(i, src, header.StreamedTo))
 	}
 	// It fails only once the lead is over, which Run then finds.
 	_, _ = l.log.Submit(func(e *entry.Entry) { l.consumers.Start(e.Changes(), format1) })
@@ -255,7 +255,9 @@ func (l *Leader) housekeep() error {
 	// Waking on the second lets all shards share one sync.
 	for syncx.Sleep(l.ctx, time.Second-time.Duration(time.Now().Nanosecond())) {
 		l.noteClock()
-		l.env.awake.tick()
+		for _, s := range l.streams {
+			s.look()
+		}
 		l.fail(l.surveyStaleness())
 		l.states.Expire()
 		l.log.CloseStaleLayer()

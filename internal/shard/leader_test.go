@@ -85,6 +85,7 @@ type replayed struct {
 
 func (*replayed) Behind() bool  { return false }
 func (*replayed) Current() bool { return true }
+func (*replayed) Works() bool   { return true }
 func (*replayed) Close()        {}
 
 func (r *replayed) Next(ctx context.Context) (firehose.Batch, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -31,16 +32,29 @@ const reposInHand = 256
 
 // stream feeds one source's frames to the shard's repos and moves its cursor.
 type stream struct {
-	l      *Leader
-	source Source
-	sub    atomic.Pointer[Tail]
+	l        *Leader
+	source   Source
+	bit      sourceSet
+	lateness *lateness
+	sub      atomic.Pointer[Tail]
 	// date is that of the last frame, and movedAt when the last batch was dealt.
 	date, movedAt actor.Moment
 	faults        faults
 	caughtUp      atomic.Bool // at some time in this lead
 
+	idle atomic.Bool // the pump is waiting for frames
+	view atomic.Pointer[streamView]
+
 	mu      sync.Mutex
 	batches []*frameBatch // not finished, or behind one that is not
+	place   place         // of the last that is
+}
+
+func (l *Leader) newStream(index int, src Source, streamedTo actor.Time) *stream {
+	return &stream{
+		l: l, source: src, bit: 1 << (index % 64), lateness: syncx.LoadOrNew[lateness](&l.env.lateness, src.Origin),
+		place: place{leftAt: min(l.momentOf(streamedTo.Std()), l.clock.start)},
+	}
 }
 
 // frameBatch is frames that the cursor passes together.
@@ -49,6 +63,7 @@ type frameBatch struct {
 	mark    firehose.Mark
 	arrived time.Time
 	date    actor.Time // that its last frame claims
+	place   place
 	left    int
 }
 
@@ -64,10 +79,12 @@ func (s *stream) pump(placed func()) error {
 	room := semaphore.NewWeighted(streamRoom)
 	for afterLoss, rewound := false, false; ; {
 		sub := *s.sub.Load()
+		s.idle.Store(true)
 		batch, err := sub.Next(l.ctx)
-		if err != nil {
+		if s.idle.Store(false); err != nil {
 			return err
 		}
+		behind := sub.Behind()
 		if lost || batch.Lost {
 			s.noteLoss()
 			lost, afterLoss, rewound = false, true, rewound || cursor <= 1 || batch.Through < cursor
@@ -77,10 +94,10 @@ func (s *stream) pump(placed func()) error {
 			if afterLoss, rewound = false, false; skipTo > batch.Through {
 				sub.Close()
 				s.sub.Store(new(s.source.Subscribe(int(l.shard), skipTo, 0)))
-				batch = firehose.Batch{Through: skipTo}
+				batch, behind = firehose.Batch{Through: skipTo}, true
 			}
 		}
-		if err := s.deal(batch, room, streamRoom); err != nil {
+		if err := s.deal(batch, behind, room, streamRoom); err != nil {
 			return err
 		}
 		if cursor == 0 {
@@ -125,8 +142,8 @@ func (s *stream) open() (cursor atp.Seq, lost bool) {
 }
 
 // deal queues a batch's frames for their repos, as far as room allows at a time.
-func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes int64) error {
-	l, b := s.l, s.begin(batch)
+func (s *stream) deal(batch firehose.Batch, behind bool, room *semaphore.Weighted, roomBytes int64) error {
+	l, b := s.l, s.begin(batch, behind)
 	event := l.checkInRuns(batch.Frames)
 	for i, f := range batch.Frames {
 		ev, checked := event(i)
@@ -154,7 +171,10 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 			}
 			began, held := time.Now(), r.Rev
 			r.afterGap(gap, ev)
-			if r.take(s.source.Origin, ev, f); r.Rev != held {
+			if !behind {
+				s.noteLateness(r.Host, ev, f)
+			}
+			if r.take(s, ev, f); r.Rev != held {
 				l.timeCommit(ev.Rev, f.At, checked, began)
 			}
 		}, func(*entry.Ticket) {
@@ -169,8 +189,8 @@ func (s *stream) deal(batch firehose.Batch, room *semaphore.Weighted, roomBytes 
 	return nil
 }
 
-func (s *stream) begin(batch firehose.Batch) *frameBatch {
-	b := &frameBatch{through: batch.Through, mark: batch.Mark, left: len(batch.Frames) + 1}
+func (s *stream) begin(batch firehose.Batch, behind bool) *frameBatch {
+	b := &frameBatch{through: batch.Through, mark: batch.Mark, left: len(batch.Frames) + 1, place: s.placeOf(batch, behind)}
 	if len(batch.Frames) > 0 {
 		b.arrived, b.date = batch.Frames[0].At, s.l.dateOf(batch.Frames[len(batch.Frames)-1])
 	}
@@ -191,6 +211,7 @@ func (s *stream) finish(b *frameBatch) {
 	for len(s.batches) > 0 && s.batches[0].left == 0 {
 		last, s.batches = s.batches[0], s.batches[1:]
 		date = max(date, last.date)
+		s.place.moveTo(last.place)
 	}
 	if last != nil {
 		s.l.log.Locked(func(h *store.Header) { h.StreamedTo = max(h.StreamedTo, date) })
@@ -229,8 +250,8 @@ func (l *Leader) timeCommit(rev atp.Rev, arrived, checked, began time.Time) {
 }
 
 // take handles a live frame.
-func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
-	l := r.l
+func (r *repo) take(s *stream, ev *verify.Event, f firehose.Frame) {
+	l, relay := r.l, s.source.Origin
 	switch w := l.world(); ev.Kind {
 	case verify.KindIdentity:
 		r.announced(w, ev)
@@ -241,13 +262,14 @@ func (r *repo) take(relay string, ev *verify.Event, f firehose.Frame) {
 			r.Rumoured(w, c)
 		}
 	case verify.KindCommit, verify.KindSync:
-		l.env.sawEvent(r.Host, ev.Rev, f.At)
+		l.env.sawCommit(r.Host, s.bit)
 		if r.Served() {
 			l.env.Sightings.Relayed(r.Host, l.env.notAhead(ev.Rev))
 			l.env.Cover.FromRelay(r.Host, ev.Rev, l.env.ageAt(ev.Rev, f.At), ev.Rev <= max(r.Rev, r.Seen), time.Now())
 		}
 		r.Carried(w, relay, ev)
 		r.takeCommit(w, ev, f)
+		r.notePassed(ev.Rev, s.bit)
 	}
 }
 
@@ -277,6 +299,9 @@ func (r *repo) offer(ev *verify.Event, from *actor.Stored, arrived time.Time) ac
 		r.startVetting()
 	case actor.Reject:
 		r.l.env.Stats.Rejected.Add(1)
+		if ev.Rev == r.Seen { // It is signed and cannot be proven, whoever brings it.
+			r.notePassed(ev.Rev, allSources)
+		}
 	case actor.Apply:
 		if err := r.commit(v, arrived); err != nil {
 			r.l.park(&r.Repo, err)

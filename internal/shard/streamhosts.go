@@ -12,7 +12,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/hoststream"
 	"github.com/larkfeed/atmirror/internal/shard/vouching"
-	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -78,7 +77,7 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 	if r.Served() {
 		use.Rev, use.New = l.env.notAhead(ev.Rev), ev.Rev > r.Rev
 	}
-	l.env.committed.note(r.Host, syncx.LoadOrNew[lastCommit](&l.env.lastByHost, r.Host))
+	l.env.sawCommit(r.Host, 0)
 	if ev.Rev > r.Rev && r.Loaded() {
 		if f.SinceGap > 0 && r.HasKey(w) {
 			r.AfterGap(w, w.Now.Add(-f.SinceGap-time.Since(arrived)))
@@ -87,9 +86,6 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 		r.Unannounced(w, vouching.RecentEvidence) // Relays that fail this host may fail the account's next one too.
 	}
 	outcome := r.takeCommit(w, ev, firehose.Frame{Data: f.Data, At: arrived})
-	if outcome == actor.Gap || outcome == actor.Wait {
-		l.overtaken.Store(w.Wall())
-	}
 	unsound := outcome == actor.Reject && !r.Behind // A lax host's commits are rejected too, but they are signed.
 	if outcome == actor.Wait {
 		unsound = r.Key == "" || !r.Active() || ev.Verify(r.Key) != nil
@@ -101,26 +97,6 @@ func (r *repo) takeFromHost(f hoststream.Frame, ev *verify.Event, arrived time.T
 		l.env.Cover.FromHost(r.Host, use.Rev, l.env.ageAt(use.Rev, arrived))
 	}
 	return use
-}
-
-// awaitRelays puts off the fetch for a gap that a host's stream may have shown only by running ahead of the relays.
-// It begins where the quickest shard is, so a slower one has yet to get the commits before.
-func (r *repo) awaitRelays(w actor.World) error {
-	l := r.l
-	if !r.Behind || r.Inbox == 0 || r.FetchAt == 0 || r.FetchAt > w.Now {
-		return nil
-	}
-	rows, err := l.view.Inbox(r.ID, "", 1)
-	if len(rows) == 0 {
-		return err
-	}
-	// An earlier leader may have taken the frame.
-	date := min(l.dateOf(firehose.Frame{Data: rows[0].Frame}), max(l.overtaken.Load(), l.clock.start-w.Ahead))
-	reached := slices.ContainsFunc(l.streams, func(s *stream) bool { return s.date.Load() >= date })
-	if !reached && (l.streamBehind() || l.env.streamBefore(r.Host, atp.RevAt(date.Std(), 0))) {
-		r.FetchAt = w.Now.Add(actor.HintGrace)
-	}
-	return nil
 }
 
 // ageAt returns how old a commit was when it arrived, by its host's clock.
@@ -142,12 +118,13 @@ func (r *repo) noteNamedCommit() {
 	if r.Newest() == hint {
 		missed.Named = hint
 	}
+	named := miss{since: l.clock.now().Add(time.Second)}
 	l.env.Sightings.Named(host, missed, func() (missing, mayCome bool) {
 		if l.ctx.Err() != nil {
 			return false, false
 		}
 		s, err := l.state(did)
-		return err == nil && s.Served() && max(s.Rev, s.Seen) < hint && s.Inbox == 0, l.streamBehind() || l.env.streamBefore(host, hint)
+		return err == nil && s.Served() && max(s.Rev, s.Seen) < hint && s.Inbox == 0, l.streamsMayBring(named, host, hint, sparePatience)
 	})
 }
 

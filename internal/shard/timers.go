@@ -72,10 +72,8 @@ func (l *Leader) fireTimers() error {
 				}
 				dids, from = append(dids, row.DID), row
 			}
-			behind := l.streamBehind()
 			err = l.each(l.ctx, dids, func(_ int, r *repo) {
 				w := l.world()
-				w.StreamBehind = behind || l.env.streamBefore(r.Host, r.Hint) || l.env.Sightings.Awaited(r.Host)
 				if w.Chosen {
 					w.ListedUntil = w.Now.Add(l.env.listed.StandsFor(r.Host))
 				}

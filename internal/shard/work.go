@@ -112,6 +112,7 @@ func (l *Leader) work(did string, j job, turn *hosts.Turn) {
 		if other.Job == nil {
 			r.job = j
 			r.holds++
+			r.spareInbox()
 			more = j.Plan(&r.Repo)
 		}
 	})
@@ -126,6 +127,7 @@ func (l *Leader) work(did string, j job, turn *hosts.Turn) {
 			l.Reviews.Owe(j.Unheard()) // Also before the load, in case the lead ends with it.
 			r.heedBans()
 			r.Settle(l.world())
+			r.spareInbox()
 			more = j.Plan(&r.Repo)
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
@@ -21,6 +22,9 @@ type InboxKey string
 func InboxKeyOf(ev *verify.Event, frame []byte) InboxKey {
 	return InboxKey(kv.Key(nil).U64(uint64(ev.Rev)).Tag(byte(ev.Kind)).U64(xxhash.Sum64(frame)))
 }
+
+// InboxKeyBefore sorts before the keys of a revision, and after those of all earlier ones.
+func InboxKeyBefore(rev atp.Rev) InboxKey { return InboxKey(kv.Key(nil).U64(uint64(rev))) }
 
 // InboxRow is a waiting frame.
 type InboxRow struct {

@@ -13,7 +13,12 @@ import (
 	"github.com/larkfeed/atmirror/sim"
 )
 
-func TestUnhiddenBacklogSeeds(t *testing.T) { playUnlessShort(t, "TestUnhiddenBacklogChild") }
+func TestUnhiddenBacklogSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("its thousands of commits are slow under the race detector")
+	}
+	playSeeds(t, "TestUnhiddenBacklogChild", 9)
+}
 
 // TestUnhiddenBacklogChild shows a host again whose accounts have made thousands of commits meanwhile, and go on.
 func TestUnhiddenBacklogChild(t *testing.T) {
