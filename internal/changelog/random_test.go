@@ -46,6 +46,8 @@ type mirror struct {
 	faults bool
 	// sound keeps damage away all the same, and losses lets a damaged copy be replaced with no exact difference.
 	sound, losses bool
+	// overtakes lets a snapshot be logged before such a status, as that of a change of collections can.
+	overtakes bool
 	// activeOnly is for new consumers' filters.
 	activeOnly bool
 	// hidesEarly lets accounts be inactive before their first load.
@@ -104,6 +106,11 @@ func (m *mirror) act() {
 		m.Edit(did, func(_ changelog.Update, s *actor.State) { s.Status, s.TellStatus = status, true })
 	}
 	switch {
+	case m.overtakes && s.TellStatus && s.Loaded() && !s.Damaged && m.chance(2):
+		next := m.edited(did)
+		m.Change(app.Snapshot, did, next)
+		m.truth[did][m.State(did).Rev] = next
+		return
 	case s.TellStatus && s.Loaded() && s.Status == actor.Deleted:
 		m.Change(app.Purge, did, nil)
 	case s.TellStatus && m.chance(4) && s.Status != actor.Deleted:

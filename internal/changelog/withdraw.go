@@ -27,7 +27,7 @@ func (r *reader) takeHiding(e *Entry, load store.Load) error {
 		load.Returned = true
 		return r.give(load, e.At, false)
 	case !e.followsHiding():
-		return r.withdraw(head, load, e.At)
+		return r.withdraw(e, load)
 	case e.form == formRepaired:
 		return nil
 	}
@@ -35,7 +35,9 @@ func (r *reader) takeHiding(e *Entry, load store.Load) error {
 	return r.send(head, e.At, decodeOps(nil), fromRow)
 }
 
-func (r *reader) withdraw(head Part, load store.Load, at uint64) error {
+// withdraw deletes the records as they were before the entry, whose own ops the consumer is not sent.
+func (r *reader) withdraw(e *Entry, load store.Load) error {
+	head, at := e.part, e.At
 	p, err := r.pastOf(load, at)
 	switch r.work += repoWork; {
 	case err != nil:
@@ -44,8 +46,11 @@ func (r *reader) withdraw(head Part, load store.Load, at uint64) error {
 		return r.givePast(p, load.Number, at, true)
 	case !p.whole && r.precedesResume(p.erasedAt):
 		return r.sendHiding(head, at)
-	case !p.whole:
+	case !p.whole || e.form == formUnsure:
 		return fmt.Errorf("%w: it lacks the deletes of %s, which is hidden, and whose copy is damaged or erased", ErrLapsed, load.DID)
+	}
+	if err := p.takeBack(e); err != nil {
+		return err
 	}
 	records := r.records(p)
 	head.Kind, head.Rev = app.Withdraw, 0

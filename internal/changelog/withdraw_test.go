@@ -26,3 +26,15 @@ func TestAConsumerOfActiveAccountsHoldsJustTheirRecords(t *testing.T) {
 		m.settle()
 	})
 }
+
+// operator-1. The first entry to say that an account is hidden may have ops of its own.
+func TestAWithdrawalTakesBackWhatTheConsumerHolds(t *testing.T) {
+	eachSeed(t, func(m *mirror) {
+		m.activeOnly, m.faults, m.sound, m.overtakes = true, true, true, true
+		for range 3 {
+			m.addConsumer(m.chance(2))
+			m.run(200, nil)
+		}
+		m.settle()
+	})
+}
