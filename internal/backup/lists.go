@@ -80,10 +80,19 @@ func (s *Source) SaveOrders(ctx context.Context, shards ...int) error {
 	return s.askLeaders(ctx, s.listing.save, shards)
 }
 
+// RecallOrders has some shards take back the archive's orders that they have lost, even before Serve.
+func (s *Source) RecallOrders(ctx context.Context, shards ...int) error {
+	return s.callLeaders(ctx, s.listing.recall, shards)
+}
+
 func (s *Source) askLeaders(ctx context.Context, call *rpc.Method[string, struct{}], shards []int) error {
 	if !s.serves.Load() {
 		return nil
 	}
+	return s.callLeaders(ctx, call, shards)
+}
+
+func (s *Source) callLeaders(ctx context.Context, call *rpc.Method[string, struct{}], shards []int) error {
 	ctx, cancel := context.WithTimeout(ctx, listWait)
 	defer cancel()
 	to, requests := s.schedule.To, map[int]string{}

@@ -18,7 +18,7 @@ const stepDownWait = 10 * time.Second
 
 var errStillLed = errors.New("still has a leader, although most of its voters do not answer here: make sure that they are switched off")
 
-var errElecting = errors.New("has no leader, although most of its voters are up: wait for its election, or see `cluster status`, which may ask for trust-disk")
+var errElecting = errors.New("has no leader, although most of its voters are up: wait for its election, or see `cluster status`")
 
 // RecoveryPlan is what a recovery would do.
 type RecoveryPlan struct {
@@ -169,7 +169,8 @@ func (plan *RecoveryPlan) chooseForks() error {
 		// An old copy names voters that have since given the group away, as its own node has.
 		canVote := func(id NodeID) bool {
 			s, held := all[id]
-			return p.reports[id] != nil && slices.Contains(p.Place[slot], id) && (!s.Blank || !s.Forgotten && len(s.WaitingFor) == 0) || held && s.Trusted
+			waits := s.Forgotten || slices.ContainsFunc(nodeIDs(s.WaitingFor), func(other NodeID) bool { return s.Blank || p.reports[other] == nil })
+			return p.reports[id] != nil && slices.Contains(p.Place[slot], id) && !waits || held && s.Trusted
 		}
 		g, holder := p.groups[slot], all.best()
 		switch best := all[holder]; {

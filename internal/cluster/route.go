@@ -53,7 +53,7 @@ func (v *view) checkSlot(slot int, target rpc.Target) error {
 // HasReady reports whether this node may answer for a shard. It keeps calls from waiting on a
 // replica that is still being built or catching up.
 func (c *Cluster) HasReady(shard int) bool {
-	return c.host.Ready(uint16(shard)) && c.Holds(shard) && !c.view.Load().Restoring && !c.Recovered(shard).Closed
+	return c.host.Ready(uint16(shard)) && c.Holds(shard) && !c.view.Load().Restoring && !c.Closed(shard)
 }
 
 // Locate says where a shard is.

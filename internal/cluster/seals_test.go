@@ -161,6 +161,7 @@ func TestStatusNamesEachWaitAndItsCures(t *testing.T) {
 		_, err := s.Nodes[0].TrustDisks(s.Context())
 		require.NoError(s.t, err)
 	}
+	giveUpLast := func(s *store) { s.recover(s.Nodes[2].Addr) }
 	var unmounted *memdisk.Disk
 	const forLast = "%[2]s has restarted, and does not vote until it hears from %[3]s, or is told to trust its disk: start that node, or run `atmirror cluster trust-disk`"
 	for name, wait := range map[string]struct {
@@ -168,7 +169,7 @@ func TestStatusNamesEachWaitAndItsCures(t *testing.T) {
 		problem string // of the three addresses
 		cures   []func(*store)
 	}{
-		"a loss of power in an outage": {func(b, c *clustertest.Node, _ *store) { c.Kill(); b.CutPower(); b.Start() }, forLast, []func(*store){start, trust}},
+		"a loss of power in an outage": {func(b, c *clustertest.Node, _ *store) { c.Kill(); b.CutPower(); b.Start() }, forLast, []func(*store){start, trust, giveUpLast}},
 		"an old disk in an outage": {func(b, c *clustertest.Node, s *store) {
 			old := b.CopyDisk()
 			s.write(0, 10)
@@ -177,7 +178,7 @@ func TestStatusNamesEachWaitAndItsCures(t *testing.T) {
 			b.Kill()
 			b.FS = old
 			b.Start()
-		}, forLast, []func(*store){start}},
+		}, forLast, []func(*store){start, giveUpLast}},
 		"no node stayed up": {func(b, c *clustertest.Node, s *store) {
 			c.Kill()
 			s.awaitSealNaming(b, 1)
@@ -192,7 +193,7 @@ func TestStatusNamesEachWaitAndItsCures(t *testing.T) {
 			[]func(*store){start, func(s *store) { s.recover(s.Nodes[1].Addr, s.Nodes[2].Addr) }},
 		},
 		"a lost disk and a loss of power": {
-			func(b, c *clustertest.Node, s *store) { b.CutPower(); c.Wipe(); s.StartAll() }, "may lack confirmed writes", []func(*store){trust},
+			func(b, c *clustertest.Node, s *store) { b.CutPower(); c.Wipe(); s.StartAll() }, "may lack confirmed writes", []func(*store){trust, func(s *store) { s.recover() }},
 		},
 		"a missing disk and a loss of power": {
 			func(b, c *clustertest.Node, s *store) { b.CutPower(); unmounted = c.FS; c.Wipe(); s.StartAll() }, "put the lost disks back",

@@ -78,6 +78,7 @@ type report struct {
 	Pairs     []pair        `cbor:",omitempty"`
 	Forgotten []int         `cbor:",omitempty"` // slots whose replicas wait since most voters may have forgotten
 	Blank     bool          `cbor:",omitempty"` // its disk has replaced a lost one, and has not caught up
+	Forgot    bool          `cbor:",omitempty"` // likewise, its Raft log was damaged; from version.Eighth
 	Detoured  []NodeID      `cbor:",omitempty"` // nodes that it reaches only through another
 
 	Program   version.Range
@@ -156,6 +157,7 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 	r := &report{Version: v.Version, Boot: c.boot, Zone: c.cfg.Zone, Apps: c.appsAt(v.required()), Stopping: c.stopping.Load(), Fitness: c.Fitness(), Health: c.host.Health(), Space: c.host.Space(), Work: c.workload()}
 	r.Program, r.Saved, r.OldSecret = c.cfg.Versions, int(c.savedVersion.Load()), c.cfg.OldSecret != ""
 	r.Distance, r.Detoured, r.Blank = c.host.RoundTrip(), c.detoured(v.layout), c.host.Blank()
+	r.Forgot = c.host.Forgot() && v.active() >= version.Eighth
 	if claim := c.claim.Load(); claim != nil && claim.Cluster != v.Cluster && time.Since(claim.at) < hintLife {
 		r.Rival = claim.Addr
 	}

@@ -105,5 +105,5 @@ func TestStatusNamesTheCureIfOnlyTheMembershipGroupWaits(t *testing.T) {
 	m.down[5], m.groups[1].Leader = true, 0
 	p := m.picture()
 	p.reports[1].Awaited = []NodeID{5}
-	require.Contains(t, p.status().Problems, "n1:1 has restarted, and does not vote until it hears from n5:1, or is told to trust its disk: start that node, or run `atmirror cluster trust-disk`")
+	require.Contains(t, p.status().Problems, "n1:1 has restarted, and does not vote until it hears from n5:1, or is told to trust its disk: start that node, or run "+trustOrRecover)
 }

@@ -72,3 +72,19 @@ func (c *Cluster) serveNoteTrust(context.Context, struct{}) (_ struct{}, err err
 	}
 	return struct{}{}, err
 }
+
+// Withhold closes one of this node's shards to reads if it has no leader, since the next may lack some orders. It returns nil otherwise.
+func (c *Cluster) Withhold(shard int) (open func()) {
+	if !c.Holds(shard) || c.host.Leader(uint16(shard)) != 0 {
+		return nil
+	}
+	holder := new(int)
+	c.withheld.Store(shard, holder)
+	return func() { c.withheld.CompareAndDelete(shard, holder) }
+}
+
+// Closed reports whether a shard takes orders, and answers no read on this node.
+func (c *Cluster) Closed(shard int) bool {
+	_, withheld := c.withheld.Load(shard)
+	return withheld || c.Recovered(shard).Closed
+}

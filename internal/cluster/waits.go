@@ -26,6 +26,18 @@ func (l *layout) pairsOf(s replica.Status) (pairs []pair) {
 	return pairs
 }
 
+// trustOrRecover is the cure where no write is lost unless a disk is old. Only a recovery asks for the orders that would be.
+const trustOrRecover = "`atmirror cluster trust-disk` if you have put no old disk back, and otherwise `atmirror cluster recover`"
+
+// isBeyondTrust reports whether a group may have lost writes although no disk is old, so that trust would not end its wait.
+func (p *picture) isBeyondTrust(slot int) bool {
+	lacks := func(id NodeID) bool {
+		r := p.reports[id]
+		return r != nil && (r.Blank || r.Forgot) && slices.Contains(r.Untrusted, slot)
+	}
+	return slices.ContainsFunc(p.Place[slot], lacks) && most(p.Place[slot], func(id NodeID) bool { return p.reports[id] == nil || lacks(id) })
+}
+
 // waitProblems says what the groups without a leader wait for, and what ends each wait.
 func (p *picture) waitProblems() (problems []string) {
 	if !slices.Contains(p.groups, nil) {
@@ -47,8 +59,11 @@ func (p *picture) waitProblems() (problems []string) {
 			note(pairs, g.Other, g.Slot)
 		}
 		if awaited := slices.DeleteFunc(slices.Clone(r.Awaited), p.up); len(awaited) > 0 {
-			problems = append(problems, fmt.Sprintf("%s has restarted, and does not vote until it hears from %s, or is told to trust its disk: start that node, or run `atmirror cluster trust-disk`",
-				m.name(), strings.Join(p.names(awaited...), ", ")))
+			cure := ", or is told to trust its disk: start that node, or run " + trustOrRecover
+			if slices.ContainsFunc(r.Untrusted, func(slot int) bool { return p.groups[slot] == nil && p.isBeyondTrust(slot) }) {
+				cure = ", which may alone have some confirmed writes: start that node, or switch it off for good and run `atmirror cluster recover`"
+			}
+			problems = append(problems, fmt.Sprintf("%s has restarted, and does not vote until it hears from %s%s", m.name(), strings.Join(p.names(awaited...), ", "), cure))
 		}
 	}
 	for slot, place := range p.Place {
@@ -79,19 +94,19 @@ func (p *picture) waitProblems() (problems []string) {
 
 // forgottenProblems is for the groups of which most voters are blank, damaged or perhaps old.
 func (p *picture) forgottenProblems() (problems []string) {
-	for _, copyLeft := range []bool{true, false} {
+	for _, trustHelps := range []bool{true, false} {
 		var groups int
 		var nodes []NodeID
-		for slot, place := range p.Place {
+		for slot := range p.Place {
 			waiting := slices.DeleteFunc(slices.Sorted(maps.Keys(p.reports)), func(id NodeID) bool { return !slices.Contains(p.reports[id].Forgotten, slot) })
-			if p.groups[slot] == nil && len(waiting) > 0 && copyLeft == slices.ContainsFunc(place, func(id NodeID) bool { return p.hasCopy(id, slot) }) {
+			if p.groups[slot] == nil && len(waiting) > 0 && trustHelps != p.isBeyondTrust(slot) {
 				groups, nodes = groups+1, append(nodes, waiting...)
 			}
 		}
 		slices.Sort(nodes)
 		cure := "run `atmirror cluster recover`"
-		if copyLeft {
-			cure = "tell each node to trust its disk with `atmirror cluster trust-disk`"
+		if trustHelps {
+			cure = "tell each node to trust its disk with " + trustOrRecover
 		}
 		if groups > 0 {
 			problems = append(problems, fmt.Sprintf("%d replica groups wait because %s may lack confirmed writes, which no other node is known to have: put the lost disks back, or %s",

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/backup"
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/replica"
@@ -20,6 +21,10 @@ import (
 // once they have leaders again, and the node may stop in between. So it tells them at every start until all have heard.
 // It must not after that: a shard that has been recovered since would take it for news.
 const trustFile = "trusted.json"
+
+// ordersPatience is how long a shard that trust has freed stays closed to reads while the bucket or the first shard is down.
+// The operator has said that it lacks nothing, so that must not stop it for good.
+const ordersPatience = 30 * time.Second
 
 // TrustDisks is [cluster.Cluster.TrustDisks].
 func (n *Node) TrustDisks(ctx context.Context) (cluster.Trust, error) {
@@ -35,7 +40,7 @@ func (n *Node) noteTrust() error {
 	if err := replica.WriteJSON(n.env.TempFS, n.cfg.Dir, trustFile, at); err != nil {
 		return fmt.Errorf("cannot note that the disk is trusted: %w", err)
 	}
-	n.tellOfTrust(at)
+	n.tellOfTrust(at, true)
 	return nil
 }
 
@@ -58,7 +63,7 @@ func (n *Node) readTrust() (at uint64, _ error) {
 func (n *Node) recallTrust() error {
 	switch at, err := n.readTrust(); {
 	case err == nil:
-		n.tellOfTrust(at)
+		n.tellOfTrust(at, n.cluster.Size() > 1)
 	case errors.Is(err, errBadTrustFile):
 		return n.noteTrust()
 	case !errors.Is(err, fs.ErrNotExist):
@@ -67,22 +72,67 @@ func (n *Node) recallTrust() error {
 	return nil
 }
 
-func (n *Node) tellOfTrust(at uint64) {
-	n.wg.Go(func() {
-		var told sync.WaitGroup
-		for shard := range n.Shards() {
-			told.Go(func() {
-				for {
-					if _, err := n.calls.notePossibleLoss.Call(n.ctx, shard, at); err == nil || !syncx.Sleep(n.ctx, time.Second) {
-						return
-					}
-				}
-			})
+// tellOfTrust also has the shards that are stopped here regain their orders, unless the note may be that of a lone node which was only moved.
+func (n *Node) tellOfTrust(at uint64, regains bool) {
+	var told sync.WaitGroup
+	noteLostTracks := sync.OnceValue(func() chan struct{} {
+		noted := make(chan struct{})
+		told.Go(func() { n.untilDone(n.noteTracksAfterTrust); close(noted) })
+		return noted
+	})
+	for shard := range n.Shards() {
+		var open func()
+		if regains {
+			open = n.cluster.Withhold(shard)
 		}
+		told.Go(func() {
+			n.untilDone(func() error { _, err := n.calls.notePossibleLoss.Call(n.ctx, shard, at); return err })
+			if open != nil {
+				defer open()
+				defer time.AfterFunc(ordersPatience, open).Stop()
+				noted := noteLostTracks()
+				n.untilDone(func() error { return n.regainOrders(shard) })
+				<-noted
+			}
+		})
+	}
+	n.wg.Go(func() {
 		if told.Wait(); n.ctx.Err() == nil {
 			n.forgetTrust(at)
 		}
 	})
+}
+
+func (n *Node) untilDone(try func() error) {
+	for try() != nil && syncx.Sleep(n.ctx, time.Second) {
+	}
+}
+
+// regainOrders gives a shard those that the bucket or the other shards have kept.
+func (n *Node) regainOrders(shard int) error {
+	if err := n.backups.RecallOrders(n.ctx, 0, shard); err != nil {
+		return err
+	} else if err := n.settings.Gather(n.ctx); err != nil {
+		return err
+	}
+	shared, err := n.settings.Shared(n.ctx)
+	if err != nil {
+		return err
+	}
+	return n.settings.SpreadTo(n.ctx, shard, hostsIn(shared))
+}
+
+// noteTracksAfterTrust marks a mirror of chosen repos as a recovery would.
+func (n *Node) noteTracksAfterTrust() error {
+	if !n.cfg.Chosen {
+		return nil
+	}
+	asking, cancel := context.WithTimeout(n.ctx, ordersPatience/2)
+	defer cancel()
+	if kept, err := backup.KeptExclusions(asking, n.cfg.Backups.Open, []string{n.cfg.Backups.To}, n.ClusterID()); err == nil && kept.HasAllTracks() {
+		return nil
+	}
+	return n.settings.NoteLostTracks(n.ctx)
 }
 
 // forgetTrust removes the note, unless it is a later one.

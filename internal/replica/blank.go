@@ -78,19 +78,31 @@ func (g *group) sure() bool {
 
 func (g *group) blank() bool { return g.host.blank.Load() && !g.sure() }
 
+// recoveredHere reports whether the group has no other voter to remember anything, as after a fork.
+func (g *group) recoveredHere() bool {
+	m := g.latestMembers()
+	return m.Since == g.members.Since && g.host.soleVoter(m.allVoters())
+}
+
 // mostlyBlank reports whether some write may have been acknowledged only by disks that are lost, or may be old.
+// The operator's trust says that none is old. It cannot speak for one that is blank, damaged or silent: that takes a recovery.
 func (g *group) mostlyBlank() bool {
-	self, m := g.host.id, g.latestMembers()
-	if m.Since == g.members.Since && g.host.soleVoter(m.allVoters()) {
-		return false // A recovery has put the group here.
+	if g.recoveredHere() {
+		return false
 	}
+	self, m := g.host.id, g.latestMembers()
 	blank := func(node uint64) bool { return node == self && g.blank() || g.doubt.standings[node].blank }
 	unsure := func(node uint64) bool {
 		s, answered := g.doubt.standings[node]
 		return node == self && !g.sure() || answered && !s.sure
 	}
-	return !g.host.trusted.Load() && slices.ContainsFunc([][]uint64{m.Voters, m.Outgoing}, func(voters []uint64) bool {
-		return slices.ContainsFunc(voters, blank) && members{Voters: voters}.quorum(unsure)
+	lacks := blank
+	if g.host.trusted.Load() {
+		lacks = func(node uint64) bool { return blank(node) || g.hasForgotten(node) }
+		unsure = func(node uint64) bool { return lacks(node) || node != self && g.excused(node) }
+	}
+	return slices.ContainsFunc([][]uint64{m.Voters, m.Outgoing}, func(voters []uint64) bool {
+		return slices.ContainsFunc(voters, lacks) && members{Voters: voters}.quorum(unsure)
 	})
 }
 

@@ -17,7 +17,7 @@ import (
 // A damaged log is cut back to what is sound. The disk is then an old copy of itself, and doubt.go keeps
 // its replicas from going back on what they have forgotten. That takes other voters who remember.
 // So a node that is some group's only voter refuses to start, and a group of which a quorum has
-// forgotten waits for the operator.
+// forgotten waits for a recovery.
 
 // forgotFile exists from the damage until every replica has caught up.
 const forgotFile = "damage.json"
@@ -153,18 +153,22 @@ func (h *Host) healed(flag *atomic.Bool, file, news string) {
 
 func (g *group) forgot() bool { return g.host.forgot.Load() && !g.doubt.over }
 
+// Forgot reports whether the log was damaged, and some replica has not caught up since.
+func (h *Host) Forgot() bool { return h.forgot.Load() }
+
+func (g *group) hasForgotten(node uint64) bool {
+	return node == g.host.id && g.forgot() || g.doubt.standings[node].Forgot
+}
+
 // quorumForgot reports whether some write may have been acknowledged by damaged logs alone.
 func (g *group) quorumForgot() bool {
-	forgot := g.latestMembers().quorum(func(node uint64) bool {
-		return node == g.host.id && g.forgot() || g.doubt.standings[node].Forgot
-	})
-	if !forgot || g.host.trusted.Load() {
+	if g.recoveredHere() || !g.latestMembers().quorum(g.hasForgotten) {
 		return false
 	}
 	if !g.doubt.warned {
 		g.doubt.warned = true
 		g.logger.Error("most of this group's Raft logs are damaged, so writes that readers have seen may be lost: " +
-			"restore a backup, or accept the loss with `atmirror cluster trust-disk`")
+			"restore a backup, or accept the loss with `atmirror cluster recover`")
 	}
 	return true
 }

@@ -142,5 +142,11 @@ func TestAQuorumOfDamagedLogsWaitsForTheOperator(t *testing.T) {
 		require.False(t, m.up().Ready(0))
 		m.up().TrustDisk()
 	}
-	net.set(0, "b", []byte("2"))
+	behind.up().wait(60)
+	for _, m := range machines {
+		require.False(t, m.up().Ready(0), "no trust makes up for a damaged log")
+	}
+	survivor := damaged[0].up()
+	require.NoError(t, survivor.Fork(t.Context(), 0, 1<<32))
+	net.set(0, "b", []byte("2"), damaged[0])
 }

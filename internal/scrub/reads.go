@@ -24,7 +24,7 @@ func (sv *Service) Confirmed(ctx context.Context, s int, fn func(store.View) err
 
 // Committed shows fn one committed state of a shard, perhaps not the latest.
 func (sv *Service) Committed(s int, fn func(store.View) error) error {
-	if sv.cfg.Cluster.Recovered(s).Closed {
+	if sv.cfg.Cluster.Closed(s) {
 		return rpc.ErrRetry
 	}
 	snapshot, err := sv.cfg.Cluster.Replicas().View(uint16(s))
@@ -37,7 +37,7 @@ func (sv *Service) Committed(s int, fn func(store.View) error) error {
 
 // At is Committed as of a moment.
 func (sv *Service) At(m *layers.Moment, s int, fn func(store.View) error) error {
-	if !m.Shows(store.Shard(s)) || sv.cfg.Cluster.Recovered(s).Closed {
+	if !m.Shows(store.Shard(s)) || sv.cfg.Cluster.Closed(s) {
 		return rpc.ErrRetry
 	}
 	return sv.readFailed(s, fn(store.View{Shard: store.Shard(s), Reader: m}))
