@@ -19,7 +19,7 @@ import (
 func (n *Node) wireErasures() {
 	n.erasures = erasure.New(erasure.Config{
 		Cluster: n.cluster, Views: n.views, DB: n.db, Eraser: &n.eraser, Merger: n.merger, Logger: n.cfg.Logger,
-		Every: n.cfg.EraseEvery, Patience: cmp.Or(n.cfg.DeadAfter, cluster.DefaultDeadAfter), Yield: n.yield,
+		Every: n.cfg.EraseEvery, Patience: cmp.Or(n.cfg.DeadAfter, cluster.DefaultDeadAfter), Wall: &n.env.Wall, Yield: n.yield,
 	})
 	n.erasures.Await(n.RankingsHeed(n.erasures.Counts))
 }

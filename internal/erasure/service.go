@@ -26,6 +26,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/cluster"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/query"
@@ -48,6 +49,8 @@ type Config struct {
 	Every time.Duration
 	// Patience is how long the Raft log is still kept for a node that is down.
 	Patience time.Duration
+	// Wall has the date by which purges pass over what has lapsed.
+	Wall *clock.Wall
 	// Yield waits while live work needs the node.
 	Yield func() error
 }
@@ -64,6 +67,10 @@ type Service struct {
 	waitingFor     atomic.Value // string
 	// These say that the last step of a pass had no room, and that the last try to merge the apps' rows failed.
 	cramped, unmerged atomic.Bool
+
+	// date is no earlier than the purges of the erasures in datedCounts. They belong to the wipes.
+	date        time.Time
+	datedCounts map[int]uint32
 
 	mu     sync.Mutex
 	caches []Cache

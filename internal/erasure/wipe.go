@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -49,6 +50,10 @@ func (s *Service) watch(ctx context.Context) {
 		case errors.Is(err, errBehind):
 			s.waitingFor.Store(errBehind.Error())
 			rest = time.Second
+		case errors.Is(err, layers.ErrUndated):
+			s.waitingFor.Store(layers.ErrUndated.Error())
+			syncx.Sleep(ctx, retryAfter)
+			rest = 0
 		default:
 			s.cfg.Logger.Error("could not take an erased account off the disk, and will try again", "err", err)
 			s.waitingFor.Store("another try, because " + err.Error())
@@ -94,6 +99,7 @@ func (s *Service) recallDownloads(ctx context.Context) (stop context.CancelFunc)
 func (s *Service) plan(ctx context.Context, w *pebbledb.Wipes) (leftOut error) {
 	counts := s.counts.CallWithin(ctx, struct{}{}, shardPatience) // Shards that do not answer are asked again.
 	w.Doing = map[int]uint32{}
+	s.noteDate(counts)
 	for shard, count := range counts {
 		if err := s.dropAppRows(ctx, w, erasure{shard, count}); err != nil {
 			leftOut = errors.Join(leftOut, err)
@@ -103,12 +109,21 @@ func (s *Service) plan(ctx context.Context, w *pebbledb.Wipes) (leftOut error) {
 	}
 	if len(w.Doing) > 0 {
 		s.waitingFor.Store("a merge of the node's index")
-		if done, err := s.cfg.Merger.Index.Cleanse(ctx); !done {
+		if done, err := s.cfg.Merger.CleanseIndex(ctx, s.date); !done {
 			w.Doing, leftOut = nil, errors.Join(leftOut, cmp.Or(err, errUnmerged))
 		}
 	}
 	s.unmerged.Store(errors.Is(leftOut, errUnmerged))
 	return leftOut
+}
+
+// noteDate keeps to the first date that was heard after these erasures, so that a slow clock reaches it.
+func (s *Service) noteDate(counts map[int]uint32) {
+	if s.cfg.Wall.Heard().IsZero() {
+		s.date, s.datedCounts = time.Time{}, nil
+	} else if !maps.Equal(counts, s.datedCounts) {
+		s.date, s.datedCounts = s.cfg.Wall.Agreed(), counts
+	}
 }
 
 // erasure is a shard's erasures up to a number.
@@ -145,7 +160,11 @@ func (s *Service) dropAppRows(ctx context.Context, w *pebbledb.Wipes, e erasure)
 		}
 	}
 	s.waitingFor.Store("a merge of the apps' rows")
-	if merged, err := s.cfg.Merger.DropPurged(ctx, shard); err != nil {
+	merged, err := s.cfg.Merger.DropPurged(ctx, shard)
+	if merged {
+		merged, err = s.cfg.Merger.DropLapsed(ctx, shard, s.date)
+	}
+	if err != nil {
 		return err
 	} else if !merged {
 		return fmt.Errorf("in shard %d %w", shard, errUnmerged)

@@ -14,9 +14,7 @@ import (
 // DropPurged returns once the shard's layers hold no row of a repo that was purged before the call, and none of a dropped
 // app, which got no purge. It reports false if they cannot be merged, for lack of room or through a failure.
 func (m *Merger) DropPurged(ctx context.Context, s store.Shard) (dropped bool, err error) {
-	waiters := syncx.LoadOrNew[atomic.Int32](&m.pressed, s)
-	waiters.Add(1)
-	defer waiters.Add(-1)
+	defer m.press(s)()
 	failures := m.failures.Load()
 	newest := actor.Time(-1) // of the layers with a purge at the start
 	for first := true; ; first = false {
@@ -63,7 +61,13 @@ func (r *AppRows) layersWithDropped(apps []store.App) map[layerID]bool {
 	return found
 }
 
-// isPressed reports whether somebody waits in DropPurged.
+func (m *Merger) press(s store.Shard) (end func()) {
+	waiters := syncx.LoadOrNew[atomic.Int32](&m.pressed, s)
+	waiters.Add(1)
+	return func() { waiters.Add(-1) }
+}
+
+// isPressed reports whether somebody waits in DropPurged or DropLapsed.
 func (m *Merger) isPressed(s store.Shard) bool {
 	waiters, ok := m.pressed.Load(s)
 	return ok && waiters.(*atomic.Int32).Load() > 0

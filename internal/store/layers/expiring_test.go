@@ -2,12 +2,15 @@ package layers
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/storetest"
 )
 
@@ -96,5 +99,69 @@ func TestARepoReadsItsOwnIndexEntries(t *testing.T) {
 		c = m.Begin(other.Repo)
 		require.Nil(t, c.Indexed(other, name))
 		c.Publish()
+	}
+}
+
+// counts-4. The merges that follow a purge are made with no date, or with one that is five minutes slow.
+func TestAnErasureOutlastsMergesThatKeptALapsedRow(t *testing.T) {
+	for name, wrong := range map[string]func() time.Time{
+		"no date":      func() time.Time { return time.Time{} },
+		"a slow clock": func() time.Time { return time.Now().Add(-5 * time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n, ctx := newNode(t, 1), t.Context()
+				m := n.shards[0]
+				var right atomic.Bool
+				n.Date = func() time.Time {
+					if right.Load() {
+						return time.Now()
+					}
+					return wrong()
+				}
+				n.fill()
+				c := m.Begin(2)
+				c.AddUntil(Space{App: testApps[0]}, []byte("~a secret"), 1, time.Now().Add(time.Minute), time.Now())
+				c.AddUntil(Space{App: testApps[0]}, []byte("still counts"), 1, time.Now().Add(time.Hour), time.Now())
+				c.Publish()
+				m.Lead()
+				n.takeAll()
+				time.Sleep(keepLapsed + 2*time.Minute)
+				purge(m, 2)
+				m.Lead()
+				n.running()
+				date := time.Now()
+				kept := func() (names []string) {
+					start := Space{App: testApps[0]}.start(nil, kindExpiring).Clip()
+					require.NoError(t, eachAppRow(m.View, testApps[0], kv.Span{Lo: start, Hi: start.End()}, func(r *kv.Row) bool {
+						names = append(names, string(r.Key[len(start):len(r.Key)-expirySuffix]))
+						return true
+					}))
+					return names
+				}
+				requireDone := func(done bool, err error) {
+					require.NoError(t, err)
+					require.True(t, done)
+				}
+
+				requireDone(n.DropPurged(ctx, m.Shard))
+				requireDone(n.Index.Cleanse(ctx))
+				require.Contains(t, kept(), "~a secret")
+				require.True(t, n.holds("a secret"))
+				_, err := n.DropLapsed(ctx, m.Shard, date)
+				require.ErrorIs(t, err, ErrUndated)
+				_, err = n.CleanseIndex(ctx, date)
+				require.ErrorIs(t, err, ErrUndated)
+
+				right.Store(true)
+				requireDone(n.DropLapsed(ctx, m.Shard, date))
+				requireDone(n.CleanseIndex(ctx, date))
+				require.Contains(t, kept(), "still counts")
+				require.NotContains(t, kept(), "~a secret")
+				require.False(t, n.holds("a secret"))
+				_, err = n.DropLapsed(ctx, m.Shard, time.Time{})
+				require.ErrorIs(t, err, ErrUndated, "with no date, any row may have lapsed")
+			})
+		})
 	}
 }

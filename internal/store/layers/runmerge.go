@@ -306,7 +306,7 @@ func (p *runPlanner) plan(pools []*workerPool, start func(*runMerge)) {
 		reserve(job.inputs)
 		busy[job.ID], room = true, room-job.room
 	}
-	first := c.Runs[:min(mostInputs, c.toRewrite(actor.At(time.Now()), x.pressed.Load() > 0))]
+	first := c.Runs[:min(mostInputs, max(c.toRewrite(actor.At(time.Now()), x.pressed.Load() > 0), p.lapsingRuns(c.Runs)))]
 	if x.settled.Load() > 0 && len(c.Runs) > 1 {
 		first = c.Runs[:min(mostInputs, len(c.Runs))]
 	}
