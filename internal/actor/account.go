@@ -49,6 +49,7 @@ func (r *Repo) Account(w World, c Claim) {
 		r.Disputes, r.Refusals, r.Witnesses = 0, 0, 0
 		if r.suspect(w, ByRelay, c); c.status() == Deleted {
 			r.toldOfDeletion(w)
+			r.Witnesses |= promptly
 		}
 	}
 }

@@ -1,7 +1,31 @@
 package actor
 
+import "time"
+
 // The host that an account has left denies it, drops it from its listing, and may announce its deletion. Nothing need
 // tell of the move. So a purge, which apps cannot undo, waits until the directory has come to the time of the denial.
+
+// A directory that lags answers as a quiet one does, so that wait must end within the ten minutes that a purge may take.
+// A deletion that is known from its first promptDenial leaves room for longestMoveWait. Any other may be minutes old.
+const promptDenial, longestMoveWait = 30 * time.Second, 8*time.Minute + 30*time.Second
+
+// WaitsLongest reports whether the account's purge has that room.
+func (s *State) WaitsLongest() bool { return s.Witnesses&promptly != 0 }
+
+// Hasten gives it up.
+func (s *State) Hasten() { s.Witnesses &^= promptly }
+
+// moveWait is how long after the denial a lookup must come, if the export does not vouch for that time.
+func (s *State) moveWait() time.Duration {
+	if s.WaitsLongest() {
+		return longestMoveWait
+	}
+	return maxLag
+}
+
+func (r *Repo) knownUpToDenial(w World) bool {
+	return r.exportCovers(w) && w.VouchedUntil >= r.DeniedAt || r.ResolvedAt >= r.DeniedAt.Add(r.moveWait())
+}
 
 func (r *Repo) toldOfDeletion(w World) {
 	if r.Witnesses&byStream == 0 && r.Said != Deleted && r.Loaded() {
@@ -54,12 +78,12 @@ func (s *State) denialEnds() Time {
 
 func (r *Repo) mayHaveMoved(w World) bool {
 	betweenHosts := r.Host == "" && r.ResolvedAt < r.ChangedAt.Add(maxLag)
-	return betweenHosts || r.hasJustMoved() || !r.trusted() || !recent(w, r.ResolvedAt) || r.awaitsAnnounced(w) || !r.knownUpTo(w, r.DeniedAt)
+	return betweenHosts || r.hasJustMoved() || !r.trusted() || !recent(w, r.ResolvedAt) || r.awaitsAnnounced(w) || !r.knownUpToDenial(w)
 }
 
 func (r *Repo) awaitsAnnounced(w World) bool { return r.expectsChange(w) && !r.showedAnnounced() }
 
 // awaitsDirectory reports whether a purge waits for the export to go on, or for a later lookup.
 func (r *Repo) awaitsDirectory(w World) bool {
-	return r.deletionIsWitnessed() && !r.knownUpTo(w, r.DeniedAt)
+	return r.deletionIsWitnessed() && !r.knownUpToDenial(w)
 }

@@ -110,7 +110,7 @@ func (r *Repo) nextLookup(w World) (at Time) {
 		firstAfter(r.ResolvedAt, GiveUpCap) // The relays may come to know of its deletion.
 	}
 	if r.awaitsDirectory(w) {
-		firstAfter(r.DeniedAt, maxLag)
+		firstAfter(r.DeniedAt, r.moveWait())
 	}
 	if r.FormerKeys+r.FormerHosts != "" && !r.isWeb() {
 		firstAfter(r.ChangedAt, looksAfterChange...)

@@ -69,6 +69,8 @@ const (
 	byStream   Witnesses = 1 << iota // the latest event announced the deletion
 	byListing                        // the host's listing calls it deleted, or lacks it
 	byPatience                       // the host has denied it for long enough
+	// promptly goes with byStream if the host bore an event out at once. It is stored from version.Eighth.
+	promptly
 )
 
 // A denial is its own witness once it has lasted for denialLasts, or for arrivalLasts if the host may never have had the account.
@@ -132,6 +134,9 @@ func (r *Repo) say(w World, by Party, status string) {
 		return
 	}
 	if r.Said = status; status == Deleted && r.Loaded() {
+		if r.DeniedAt.Add(promptDenial) < w.Now {
+			r.Hasten()
+		}
 		r.DeniedAt = w.Now
 	} else if status == "" || r.Witnesses&byStream == 0 {
 		r.DeniedAt = 0

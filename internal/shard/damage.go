@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -11,6 +12,14 @@ import (
 func (l *Leader) reportDamage(did string, err error) {
 	if store.IsDamage(err) && l.env.OnDamage != nil {
 		l.env.OnDamage(int(l.shard), did, err)
+	}
+}
+
+// checkInboxCount mends a state that counted fewer frames than have left its inbox. Such a count would hide the next ones from every review.
+func (r *repo) checkInboxCount() {
+	if r.Inbox < 0 || r.InboxBytes < 0 {
+		r.l.reportDamage("", fmt.Errorf("%w: the state of %s counts too few waiting commits", store.ErrCorrupt, r.DID))
+		r.Inbox, r.InboxBytes = max(r.Inbox, 0), max(r.InboxBytes, 0)
 	}
 }
 

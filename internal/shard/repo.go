@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // repo is a repo's queue, and its state while that differs from the store's.
@@ -58,13 +59,16 @@ func (r *repo) handle(step func(*repo)) {
 		return
 	}
 	host, before := r.Host, r.standing()
-	wasGone := r.Gone()
+	wasGone, wasChosen := r.Gone(), isChosen(&r.State)
 	r.heedBans()
 	w := l.world()
 	r.DropLeftOver(w)
 	r.AwaitKey(w)
 	r.Settle(w)
 	step(r)
+	if r.WaitsLongest() && l.log.Version() < version.Eighth {
+		r.Hasten()
+	}
 	r.heedBans()
 	w = l.world()
 	r.AwaitKey(w)
@@ -76,6 +80,10 @@ func (r *repo) handle(step func(*repo)) {
 		r.job.CancelIfVoid(&r.Repo, host)
 	}
 	r.noteNamedCommit()
+	r.checkInboxCount()
+	if !wasChosen && l.Chosen() && isChosen(&r.State) {
+		l.settings.chosen.add(r.DID)
+	}
 	l.fail(r.save(nil))
 	l.staleness.tracker.Note(r.DID, before, r.standing(), time.Now())
 }

@@ -42,6 +42,7 @@ type settingsState struct {
 	// following is held from reading the first shard's settings until they are written here, so that no older reading follows.
 	following syncx.LongMutex
 	recent    recentOrders
+	chosen    newlyChosen
 }
 
 // ReadSettings returns a shard's settings.

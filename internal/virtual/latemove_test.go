@@ -111,6 +111,12 @@ func (k keeper) beginsAnew() { k.expect("snapshot ", bulkyKeys, 1) }
 func sealStories() []story {
 	return []story{{"the move shows late", func(m *mirror) {
 		m.keep().remove().bringBack(true).hasItsKeys()
+	}}, {"the move shows eight minutes late, and costs no purge", func(m *mirror) {
+		k := m.keep()
+		m.with(func() { m.setStatus(k.p, deleted) })
+		time.Sleep(8 * time.Minute)
+		require.False(m.t, m.serves(k.p))
+		k.bringBack(true).expect("snapshot ", bulkyKeys, 1)
 	}}, {"an app counts the account down, and leaves its key to the mirror", func(m *mirror) {
 		key := []byte("counted")
 		m.cfg.Apps = []app.Config{{Name: "census", Version: 1, App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -42,8 +43,9 @@ func purgeTimeStories() (all []story) {
 				time.Sleep(5*time.Second - time.Since(began))
 				require.False(m.t, m.serves(p))
 
-				// Five minutes must pass unless the directory shows that the account has not moved.
-				time.Sleep(pick(busy && !p.moved, 0, 5*time.Minute) + 20*time.Second - time.Since(began))
+				// Some minutes must pass unless the directory shows that the account has not moved.
+				wait := pick(busy || strings.HasPrefix(c.name, "in a gap"), 5*time.Minute, 8*time.Minute+30*time.Second)
+				time.Sleep(pick(busy && !p.moved, 0, wait) + 20*time.Second - time.Since(began))
 				require.False(m.t, m.info(p).Loaded)
 				require.Equal(m.t, deleted, m.info(p).Status)
 			}})
