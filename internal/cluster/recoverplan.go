@@ -166,15 +166,18 @@ func (plan *RecoveryPlan) chooseForks() error {
 		for _, s := range all {
 			plan.highest = max(plan.highest, s.Term, s.Last.Index)
 		}
+		takesPart := func(id NodeID) bool {
+			s := all[id]
+			return p.reports[id] != nil && !s.Forgotten && !slices.ContainsFunc(nodeIDs(s.WaitingFor), func(other NodeID) bool { return s.Blank || p.reports[other] == nil })
+		}
 		// An old copy names voters that have since given the group away, as its own node has.
 		canVote := func(id NodeID) bool {
 			s, held := all[id]
-			waits := s.Forgotten || slices.ContainsFunc(nodeIDs(s.WaitingFor), func(other NodeID) bool { return s.Blank || p.reports[other] == nil })
-			return p.reports[id] != nil && slices.Contains(p.Place[slot], id) && !waits || held && s.Trusted
+			return takesPart(id) && slices.Contains(p.Place[slot], id) || held && s.Trusted
 		}
 		g, holder := p.groups[slot], all.best()
 		switch best := all[holder]; {
-		case g != nil && most(g.Voters, func(id NodeID) bool { return p.reports[id] != nil }):
+		case g != nil && most(g.Voters, takesPart):
 		case g != nil || all.led():
 			return fmt.Errorf("%w: %s %w", ErrRefused, p.slotName(slot), errStillLed)
 		case most(nodeIDs(best.Voters), canVote) && !best.Changing:

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -163,6 +164,9 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 	}
 	for _, s := range c.host.Statuses() {
 		slot := v.slot(s.Group)
+		if s.GivenUp {
+			c.fail(fmt.Errorf("%s: %w", v.slotName(slot), ErrGivenUp))
+		}
 		r.Held = append(r.Held, slot)
 		if !s.Ready && v.held[slot] {
 			r.Unready++

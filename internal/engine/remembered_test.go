@@ -19,7 +19,8 @@ import (
 // It does not see single values, or those of inner types. See journal/what-goes-back-with-a-shard.md.
 var rememberedAfterALoss = map[string]string{
 	"it ends with the lead, or with the work that it names": `
-		engine.Node.leaders engine.Node.lines engine.Node.drops engine.refills.regained engine.refills.waitsFor backup.Source.uploads`,
+		engine.Node.leaders engine.Node.lines engine.Node.drops engine.refills.regained engine.refills.waitsFor backup.Source.uploads
+		erasure.Service.datedCounts`,
 	"it names the lead under which it holds": `backup.Source.lists`,
 	"it is looked at again within seconds":   `engine.Node.absent engine.stalls.waiting query.Service.versions`,
 	"it follows the replica's rows":          `engine.Node.identities`,

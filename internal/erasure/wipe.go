@@ -113,6 +113,9 @@ func (s *Service) plan(ctx context.Context, w *pebbledb.Wipes) (leftOut error) {
 			w.Doing, leftOut = nil, errors.Join(leftOut, cmp.Or(err, errUnmerged))
 		}
 	}
+	if !errors.Is(leftOut, layers.ErrUndated) {
+		s.datedCounts = nil // After a loss, the same counts may be of later erasures.
+	}
 	s.unmerged.Store(errors.Is(leftOut, errUnmerged))
 	return leftOut
 }

@@ -168,6 +168,8 @@ type Status struct {
 	Blank bool `json:"blank,omitempty"`
 	// Forgotten is set while it waits because most voters are blank, damaged or perhaps old.
 	Forgotten bool `json:"forgotten,omitempty"`
+	// GivenUp is set if it has applied writes that the group has gone on without. It then takes no part.
+	GivenUp bool `json:"-"`
 	// Partners lists the voters with each of which this one makes a whole set of two, old or new.
 	Partners []uint64 `json:"partners,omitempty"`
 	// Peers has every other replica's progress, on the leader only.

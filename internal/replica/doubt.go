@@ -35,6 +35,7 @@ const witnessTicks = 50
 type doubt struct {
 	hearing   bool
 	warned    bool        // that a quorum has forgotten
+	givenUp   bool        // see givenup.go
 	resumed   bool        // its term and floor are an earlier run's
 	over      bool        // it has caught up with all that it was told of
 	run       Incarnation // of this node, as the questions named it
@@ -306,6 +307,7 @@ func (g *group) endHearing() {
 	for _, s := range d.standings {
 		d.term = max(d.term, s.Term)
 	}
+	d.term += g.termsToSkip()
 	g.setFloor()
 	g.takePart()
 }

@@ -16,6 +16,11 @@ func (g *group) receive(m *pb.Message) {
 		g.advance() // The checks below read the term and the log's end as they are now.
 	}
 	switch {
+	case g.doubt.givenUp:
+		return
+	case (kind == pb.MsgApp || kind == pb.MsgSnap) && g.contradicts(m):
+		g.standAside()
+		return
 	case kind == msgAsk:
 		if m.GetFrom() == g.arrivals.from { // What it sent before it restarted must not follow the answer.
 			g.dropArrivals()

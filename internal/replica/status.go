@@ -59,7 +59,7 @@ func (g *group) publish() {
 	s := &Status{
 		Group: g.id, Leader: g.leader, Term: g.hard.Term, Commit: g.hard.Commit, Applied: g.applied.Index, Last: g.last,
 		Voters: g.members.allVoters(), Learners: g.members.Learners, Changing: g.members.joint(), Partners: g.members.partners(g.host.id),
-		Ready: g.ready, Trusted: g.doubt.over, Installing: g.hollow, Declining: g.host.now() < g.declinesUntil,
+		Ready: g.ready, Trusted: g.doubt.over, GivenUp: g.doubt.givenUp, Installing: g.hollow, Declining: g.host.now() < g.declinesUntil,
 	}
 	if s.Blank = g.blank(); !g.doubt.over && g.leader == 0 && g.host.started.Load() {
 		s.WaitingFor, s.Forgotten = g.awaited()

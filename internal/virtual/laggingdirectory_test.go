@@ -80,7 +80,7 @@ func lagStories() []story {
 			m.with(func() { m.setStatus(m.people[0], deleted) })
 			time.Sleep(15 * time.Second)
 			require.False(m.t, m.serves(m.people[0]))
-			time.Sleep(5 * time.Minute)
+			time.Sleep(8*time.Minute + 30*time.Second)
 			require.NoError(m.t, m.wrongs())
 		}},
 		{"idle accounts end in a gap, and the export stays down", func(m *mirror) {

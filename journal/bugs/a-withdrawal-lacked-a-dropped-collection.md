@@ -6,4 +6,4 @@
 
 **Fix.** The withdrawal takes the entry's own ops back first. That holds for any entry that hides and has ops, and for logs that are already written. Keeping bulk changes from a repo whose status is untold would do neither. It costs one more pass over that entry's ops.
 
-**Test.** `changelog.TestAWithdrawalTakesBackWhatTheConsumerHolds`, whose random traffic logs snapshots before a status. It failed on each of the first ten seeds.
+**Test.** `changelog.TestAWithdrawalTakesBackWhatTheConsumerHolds`, whose random traffic logs snapshots before a status. It failed on each of the first ten seeds. `virtual.TestOverlappingOrderSeeds` gives all kinds of order at once, and failed on 3 of 16.
