@@ -63,7 +63,7 @@ func TestAnExportThatEndsBeforeTheReplyDropsItsConsumerOrSaysSo(t *testing.T) {
 			node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if r.Method == http.MethodDelete {
 					drops <- r.URL.Path
-					io.WriteString(w, `{"status":"ok"}`)
+					_, _ = io.WriteString(w, `{"status":"ok"}`)
 					return
 				} else if c.interrupted {
 					interrupt()

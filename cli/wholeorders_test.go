@@ -54,9 +54,9 @@ func TestAnOrderThatNoNodeHasTakenIsNoSuccess(t *testing.T) {
 	for _, code := range []int{301, 302, 303, 308} {
 		mux.Handle(fmt.Sprintf("/%d/", code), http.RedirectHandler("/node", code))
 	}
-	mux.HandleFunc("/site/", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "<h1>Sign in</h1>") })
+	mux.HandleFunc("/site/", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "<h1>Sign in</h1>") })
 	mux.HandleFunc("/node", func(w http.ResponseWriter, r *http.Request) {
-		if io.WriteString(w, `{"status":"ok"}`); r.Method == http.MethodPost {
+		if _, _ = io.WriteString(w, `{"status":"ok"}`); r.Method == http.MethodPost {
 			taken.Add(1)
 		}
 	})

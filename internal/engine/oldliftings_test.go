@@ -8,12 +8,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/orders"
 	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/settings"
 	"github.com/larkfeed/atmirror/internal/store"
+	"github.com/larkfeed/atmirror/internal/testenv"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const orderTag = 'Q'
@@ -38,7 +41,25 @@ func (w *world) forgetPlaces(hasDigest func(store.Shard) bool) {
 }
 
 func TestAnImportUndoesNoLiftingFromBeforeOrdersHadPlaces(t *testing.T) {
+	importOldList(t, newWorld(t, small(27, 3), quiet))
+}
+
+func TestAnImportUndoesNoLiftingWhileAnOlderNodeRuns(t *testing.T) {
+	importOldList(t, newWorld(t, small(27, 3), quiet, atVersion(version.Sixth)))
+}
+
+// Such a shard is the same as one that never had the order.
+func TestAnImportUndoesNoEarlyUnhideOnceAllPacksAreRewritten(t *testing.T) {
 	w := newWorld(t, small(27, 3), quiet)
+	w.converge()
+	ctx, lifted := t.Context(), []string{w.net.Repo(0).DID()}
+	require.NoError(t, errors.Join(w.node.Hide(ctx, lifted), w.node.Unhide(ctx, lifted)))
+	w.forgetPlaces(func(store.Shard) bool { return false })
+	err := w.node.Exclude(ctx, query.Exclusions{Blocked: lifted})
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, settings.ErrMayBeLifted) })
+}
+
+func importOldList(t *testing.T, w *world) {
 	w.converge()
 	ctx, lifted, other := t.Context(), []string{w.net.Repo(0).DID()}, []string{w.net.Repo(1).DID()}
 	require.NoError(t, w.node.Untrack(ctx, lifted))

@@ -12,8 +12,8 @@
 An import looks at a shard's first 64 packs, which are of its oldest copies. We had concluded that the raise left no trace, having looked only at the header and the layout.
 While an older node runs the replicas are asked all the same, and if one cannot answer in three seconds, every undated line is asked about.
 
-**What is left.** A shard whose 64 oldest packs have all been rewritten passes for a young one. That takes a change of collections, a recovery from the hosts, or a few chosen accounts that are all busy.
+**What is left.** A shard whose 64 oldest packs have all been rewritten passes for a young one. That takes a change of collections, a recovery from the hosts, or a few chosen accounts that are all busy. `engine.TestAnImportUndoesNoEarlyUnhideOnceAllPacksAreRewritten` is expected to fail.
 
 **Cost.** Up to 2 MB of reading for each shard and request.
 
-**Test.** `upgrades.TestAnImportUndoesNoLiftingInAMirrorThatTheFifthReleaseRaised`, on a directory that the two releases wrote.
+**Test.** `upgrades.TestAnImportUndoesNoLiftingInAMirrorThatTheFifthReleaseRaised`, on a directory that the two releases wrote, and `engine.TestAnImportUndoesNoLiftingWhileAnOlderNodeRuns`.
