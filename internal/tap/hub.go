@@ -91,7 +91,7 @@ func (s *Service) ownHub(ctx context.Context, home int) (*hub, error) {
 	h.sub = sub
 	age := s.node.LogAge() // The queue's own waits must not make the consumer fall out of the log.
 	h.queue.doubtFor, h.queue.checkPatience = doubtTime(s.cfg.AckTimeout), min(checkPatience, cmp.Or(age/4, checkPatience))
-	if !s.ledger.stores() {
+	if h.queue.asideAfter = asideTime(age); !s.ledger.stores() {
 		h.queue.doubtFor = min(h.queue.doubtFor, cmp.Or(age/4, h.queue.doubtFor))
 	}
 	for shard := range h.places {

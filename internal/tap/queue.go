@@ -54,12 +54,13 @@ type run struct {
 	left   int      // how many are not nil
 	size   int
 
-	state  state
-	client *client // that it was last sent to; nil if it never was
-	sentAt time.Time
-	since  time.Time // when it was first sent
-	late   bool      // it has timed out
-	end    uint64    // among the bytes that the client has taken
+	state   state
+	client  *client // that it was last sent to; nil if it never was
+	sentAt  time.Time
+	since   time.Time // when it was first sent
+	late    bool      // it has timed out
+	strikes uint8     // how often, while other events were acked
+	end     uint64    // among the bytes that the client has taken
 }
 
 func bySlot(a, b *run) int { return cmp.Compare(a.first, b.first) }
@@ -132,6 +133,8 @@ type queue struct {
 	checking     map[string]*uncheckedHandle // by DID
 	urgent, bulk []*run                      // ready ones, and some that were acked meanwhile
 	working      []*client                   // those with a workingAt
+	ackedAt      time.Time                   // of the last event
+	asideAfter   time.Duration
 	doubtFor     time.Duration
 	unacked      int
 	due          bool // events that were shed can be sent now
@@ -147,7 +150,7 @@ type queue struct {
 func newQueue(shards int, doubts *ledger) *queue {
 	q := &queue{now: time.Now, ledger: doubts, windows: make([]window, shards), windowBytes: heldBytes / shards, repoQueues: map[string]*repoQueue{}, checking: map[string]*uncheckedHandle{}}
 	q.work.L, q.checkDue.L, q.checkPatience, q.postponed = &q.mu, &q.mu, checkPatience, map[int64][]*uncheckedHandle{}
-	q.doubtFor = doubtTime(defaultAckTimeout)
+	q.doubtFor, q.asideAfter = doubtTime(defaultAckTimeout), asideAfter
 	for shard := range shards {
 		q.windows[shard].room.L = &q.mu
 		q.windows[shard].owed = owed{unsaved: map[uint64]*unsavedCheck{}, missing: true}
@@ -356,6 +359,7 @@ func (q *queue) unackedLocked(id uint64) (*run, uint64) {
 func (q *queue) ack(ids []uint64) (unacked int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	before := q.unacked
 	for _, id := range ids {
 		if r, i := q.unackedLocked(id); r != nil {
 			q.noteAckLocked(r, i)
@@ -370,6 +374,9 @@ func (q *queue) ack(ids []uint64) (unacked int) {
 				q.leaveLocked(r)
 			}
 		}
+	}
+	if q.unacked != before {
+		q.ackedAt = q.now()
 	}
 	return q.unacked
 }
@@ -399,16 +406,15 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 			}
 			if r.state == sent && (r.client.gone || r.sentAt.Before(deadline)) {
 				if !r.client.gone || r.since.Before(deadline) { // It may be what ends each connection.
-					if r.late {
-						r.simplify()
-					}
 					late, r.late = r.did, true
 				}
 				due = append(due, r)
 			}
 		}
 		for _, r := range due {
-			q.offerAgainLocked(r)
+			if !r.late || !q.setAsideLocked(r) {
+				q.offerAgainLocked(r)
+			}
 		}
 		if len(due) > 0 {
 			w.runs = slices.DeleteFunc(w.runs, isDone)

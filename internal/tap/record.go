@@ -15,7 +15,7 @@ import (
 )
 
 // Some clients read floats. @atproto/tap throws on an event that has one, and never acks it, which would block its repo for good.
-// So such a record is sent as JSON and as bytes. It is sent as bytes alone to what looks like that client, and once it has been left unacked for long.
+// So such a record is sent as JSON and as bytes. It is sent as bytes alone to that client, and to a webhook that takes nothing else.
 
 const (
 	recordField = `,"record":`
@@ -59,14 +59,20 @@ func (p *pacer) mayBeNPMClient(ctx context.Context) (may bool) {
 	return may
 }
 
-// wholeTries is how often a webhook must fail on an event before its floats are suspected.
-const wholeTries = 3
+const (
+	// wholeTries is how often a webhook must fail on an event before it is tried without its floats.
+	wholeTries = 3
+	// bytesTries is how often in a row it must take that form, and fail on the whole one, before that is given up.
+	bytesTries = 3
+)
+
+var errBytesOnly = errors.New("it has taken a record's bytes, and has yet to take its floats")
 
 // form chooses between the two forms of an event for a webhook, which shows nothing of its parser.
 // The bytes alone go straight after the whole event has failed, so an app that fails on both, being down, comes back to the whole one.
 type form struct {
-	failures int
-	bytesDue bool
+	failures, bytesTaken int
+	bytesDue             bool
 }
 
 func (f *form) post(ctx context.Context, event []byte, post func(context.Context, []byte) error) error {
@@ -81,7 +87,14 @@ func (f *form) post(ctx context.Context, event []byte, post func(context.Context
 		}
 	}
 	err := post(ctx, forStrictClients(event))
-	f.bytesDue = isUnsent(err) // The whole event may have ended the app's process.
+	switch f.bytesDue = isUnsent(err); { // The whole event may have ended the app's process.
+	case err == nil:
+		if f.bytesTaken++; f.bytesTaken < bytesTries {
+			return errBytesOnly
+		}
+	case !f.bytesDue:
+		f.bytesTaken = 0
+	}
 	return err
 }
 
@@ -99,17 +112,6 @@ func simplifyInPlace(frames []byte) {
 		event := frameEvent(frames[:frameSize(frames)])
 		if simple := forStrictClients(event); simple != nil {
 			copy(event[copy(event, simple):], bytes.Repeat([]byte{' '}, len(event)))
-		}
-	}
-}
-
-// simplify is forStrictClients for a run's events.
-func (r *run) simplify() {
-	for i, frame := range r.events {
-		if frame == nil {
-			continue
-		} else if event := forStrictClients(frameEvent(frame)); event != nil {
-			r.events[i] = appendFrame(nil, event)
 		}
 	}
 }

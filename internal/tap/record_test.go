@@ -19,38 +19,37 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 )
 
-func TestAClientThatCannotParseAFloatGetsTheRecordsBytesAlone(t *testing.T) {
+func TestAFloatComesWholeHoweverOftenItsEventFails(t *testing.T) {
 	r := newRig(t, 1)
 	lookalike := put(t, atp.Create, "a.b.c/d", map[string]any{"a": map[string]any{"cid": ""}})
 	r.append(0, app.Change{Kind: app.Snapshot, DID: alice, Since: 1, Rev: 2}, lookalike, put(t, atp.Create, "a.b.c/e", map[string]any{"n": 1.5}))
 	r.read(0, 1)
-	again := func() []wireEvent {
-		r.now = r.now.Add(time.Minute)
-		r.queue.sweep(r.now)
-		return r.take(r.client)
-	}
 	first := r.take(r.client)
 	require.Contains(t, first[1].text, `"record_cbor":"oWFu+z/4AAAAAAAA","record":{"n":1.5}}}`)
-	require.Equal(t, first, again(), "a handler may fail once")
-	last := again()
-	require.Equal(t, first[0], last[0])
-	require.Equal(t, first[1].ID, last[1].ID)
-	require.Contains(t, last[1].text, `"record_cbor":"oWFu+z/4AAAAAAAA"}}`)
-	require.Equal(t, last, again())
+	for range 5 {
+		r.now = r.now.Add(time.Minute)
+		r.queue.sweep(r.now)
+		require.Equal(t, first, r.take(r.client))
+	}
+	require.Nil(t, forStrictClients([]byte(first[0].text)))
+	require.Contains(t, string(forStrictClients([]byte(first[1].text))), `"record_cbor":"oWFu+z/4AAAAAAAA"}}`)
 }
 
 func TestAWebhookGetsFloatsUnlessItFailsOnThemAlone(t *testing.T) {
 	const down, hangs = 0, 1
 	var diedAt time.Duration
+	var posts int
+	strict := []bool{false, false, false}
 	for name, c := range map[string]struct {
 		answer func(at time.Duration, floats bool) int
-		floats bool
+		floats []bool // in what it takes
 	}{
-		"reads them":    {func(time.Duration, bool) int { return 200 }, true},
-		"fails on all":  {func(at time.Duration, _ bool) int { return failsIf(at < time.Minute, 500) }, true},
-		"is down":       {func(at time.Duration, _ bool) int { return failsIf(at < time.Minute, down) }, true},
-		"fails on them": {func(_ time.Duration, floats bool) int { return failsIf(floats, 500) }, false},
-		"hangs on them": {func(_ time.Duration, floats bool) int { return failsIf(floats, hangs) }, false},
+		"reads them":                {func(time.Duration, bool) int { return 200 }, []bool{true}},
+		"fails on all":              {func(at time.Duration, _ bool) int { return failsIf(at < time.Minute, 500) }, []bool{true}},
+		"is down":                   {func(at time.Duration, _ bool) int { return failsIf(at < time.Minute, down) }, []bool{true}},
+		"is back between two posts": {func(time.Duration, bool) int { posts++; return failsIf(posts <= wholeTries, 502) }, []bool{false, true}},
+		"fails on them":             {func(_ time.Duration, floats bool) int { return failsIf(floats, 500) }, strict},
+		"hangs on them":             {func(_ time.Duration, floats bool) int { return failsIf(floats, hangs) }, strict},
 		"dies of them": {func(at time.Duration, floats bool) int {
 			if diedAt != 0 && at < diedAt+5*time.Second {
 				return down
@@ -58,14 +57,14 @@ func TestAWebhookGetsFloatsUnlessItFailsOnThemAlone(t *testing.T) {
 				diedAt = at + 1
 			}
 			return failsIf(floats, 502)
-		}, false},
+		}, strict},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, taken := newRig(t, 1), []bool{}
 			r.append(0, app.Change{Kind: app.Commit, DID: alice, Since: 1, Rev: 2}, put(t, atp.Create, "a.b.c/d", map[string]any{"n": 1.5}))
 			r.read(0, 1)
 			synctest.Test(t, func(t *testing.T) {
-				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+				ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 				defer cancel()
 				p, began := newPoster(Config{Webhook: Webhook{URL: "http://app.test"}, Logger: slog.New(slog.DiscardHandler)}, r.queue, newOpenRequests()), time.Now()
 				p.renewed.Store(new(began.Add(time.Hour)))
@@ -86,7 +85,7 @@ func TestAWebhookGetsFloatsUnlessItFailsOnThemAlone(t *testing.T) {
 				})
 				p.run(ctx)
 			})
-			require.Equal(t, []bool{c.floats}, taken)
+			require.Equal(t, c.floats, taken)
 			require.Zero(t, r.queue.unacked)
 		})
 	}

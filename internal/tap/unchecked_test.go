@@ -166,3 +166,15 @@ func TestTheNextHubKnowsThatAHandleWhichWasAnnouncedTwiceIsNew(t *testing.T) {
 	saved = r.saved()
 	require.Equal(t, r.ends, saved)
 }
+
+func TestMovesDoNotProlongAHandlesHoldOnTheLog(t *testing.T) {
+	r := newMirror(t, true)
+	r.shard.Edit(alice, func(_ changelog.Update, s *actor.State) { s.Handle = "a.example.com" })
+	r.do(alice, "create a")
+	for range 8 {
+		r.move(r.saved())
+		r.after(0)
+		r.after(checkPatience / 7)
+	}
+	require.Greater(t, r.saved()[0], r.logs[0][0].Slot)
+}

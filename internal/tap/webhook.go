@@ -233,8 +233,11 @@ func (p *poster) request(ctx context.Context, d *delivery) (took time.Duration, 
 	began := time.Now()
 	posting, hangUp := context.WithTimeoutCause(p.requests.ctx, postTimeout, errNoAnswer)
 	defer hangUp()
-	err := d.form.post(posting, d.event, p.post)
-	p.doubt(ctx, d, began, err)
+	err := d.form.post(posting, d.event, func(posting context.Context, event []byte) error {
+		err := p.post(posting, event)
+		p.doubt(ctx, d, began, err)
+		return err
+	})
 	return time.Since(began), err
 }
 

@@ -102,7 +102,7 @@ func TestTapUpgradeChild(t *testing.T) {
 				require.NoError(t, r.nodes.nodes[i].Start())
 				r.awaitAnswer(ctx, i, "/restartz", nil)
 			}
-			time.Sleep(tapHold + 30*time.Second)
+			time.Sleep(tapTimeout + 30*time.Second)
 			require.NoError(t, judge.Converged())
 		}
 		roll(true)

@@ -18,18 +18,24 @@ import (
 	"github.com/larkfeed/atmirror/sim/scenario"
 )
 
-// tapHold is how long a record's next event may wait behind one that has gone out twice.
-const tapHold = time.Minute
+// tapTimeout is how long an app may take over an event.
+const tapTimeout = time.Minute
 
 func TestASlowTapClientEndsExactThoughNodesFail(t *testing.T) {
-	playSeeds(t, "TestSlowTapChild", 4)
+	playSeeds(t, "TestSlowTapChild", 8)
 }
 
 // TestSlowTapChild has an app take almost its whole timeout over one create of each repo, whose records then change.
 // Meanwhile every node is killed or stopped in turn. The seed says whether there are one or three, and whether the app has a webhook.
+// From seed 4 on no node fails, and the app outlasts its timeout: by minutes, if it has a connection to ack on.
 func TestSlowTapChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
-		nodes, webhook := 1+2*int(*from%2), *from%4 >= 2
+		nodes, webhook, outlasts, takes := 1+2*int(*from%2), *from%4 >= 2, *from%8 >= 4, tapTimeout-5*time.Second
+		if outlasts && webhook {
+			takes += 30 * time.Second
+		} else if outlasts {
+			takes += 3 * time.Minute
+		}
 		p := Plan{Scenario: scenario.Scenario{Seed: 1, Cluster: scenario.Cluster{App: "atmirror", Nodes: nodes, Shards: 2}}}
 		p.Machines.CacheBytes, p.Machines.Delay = 1<<20, milli
 		r := startTrio(ctx, t, p, sim.Config{Seed: *from, Repos: sim.ReposConfig{Count: 12, MaxRecords: 2, Active: 12, ActiveRecords: 2}}, func(r *trio) {
@@ -41,19 +47,26 @@ func TestSlowTapChild(t *testing.T) {
 			judge   = channel.NewJudge(r.world)
 			slowed  sync.Map // by DID
 			writing sync.Mutex
+			seen    sync.Map // by ID
+			latest  sync.Map // by DID, the revision
 		)
 		handle := func(event []byte, done func(id uint64)) {
 			var e struct {
 				ID     uint64
 				Record struct {
-					DID  string
-					Live bool
+					DID, Rev string
+					Live     bool
 				}
 			}
 			assert.NoError(t, json.Unmarshal(event, &e))
+			if _, again := seen.LoadOrStore(e.ID, nil); !again {
+				before, _ := latest.LoadOrStore(e.Record.DID, "")
+				assert.GreaterOrEqual(t, e.Record.Rev, before, "%s", event)
+				latest.Store(e.Record.DID, e.Record.Rev)
+			}
 			apply := func() { judge.Take(event, time.Now()); done(e.ID) }
-			if _, again := slowed.LoadOrStore(e.Record, nil); e.Record.Live && !again {
-				time.AfterFunc(tapHold-5*time.Second, apply)
+			if _, again := slowed.LoadOrStore([2]any{e.Record.DID, e.Record.Live}, nil); e.Record.Live && !again {
+				time.AfterFunc(takes, apply)
 			} else {
 				apply()
 			}
@@ -90,12 +103,16 @@ func TestSlowTapChild(t *testing.T) {
 			r.inject(sim.Fault{Kind: "rewrite", Count: 30}, repo)
 		}
 		for i, n := range r.nodes.nodes {
+			if outlasts {
+				time.Sleep(takes - tapTimeout)
+				break
+			}
 			time.Sleep(5 * time.Second)
 			require.NoError(t, []func() error{n.Stop, n.Kill}[(i+int(*from/2))%2]())
 			require.NoError(t, n.Start())
 			r.awaitAnswer(ctx, i, "/restartz", nil)
 		}
-		time.Sleep(tapHold + 30*time.Second)
+		time.Sleep(tapTimeout + 30*time.Second)
 		require.NoError(t, judge.Converged())
 	})
 }

@@ -61,7 +61,7 @@ func TestTapHandlesChild(t *testing.T) {
 		}
 		time.Sleep(lookup - 5*time.Second)
 		killAll()
-		time.Sleep(lookup + tapHold + 30*time.Second)
+		time.Sleep(lookup + tapTimeout + 30*time.Second)
 		for i, repo := range r.repos() {
 			handle, _ := handles.LoadAndDelete(repo.DID())
 			require.Equal(t, fmt.Sprintf("user%d.test", i), handle)

@@ -50,7 +50,7 @@ func TestWebhookChild(t *testing.T) {
 		go func() { _ = app.Serve(listener) }()
 		defer app.Close()
 		converges := func(after string) {
-			time.Sleep(tapHold + 30*time.Second)
+			time.Sleep(tapTimeout + 30*time.Second)
 			require.NoError(t, judge.Converged(), after)
 		}
 		commit := func() {
