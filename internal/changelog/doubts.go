@@ -19,34 +19,30 @@ const (
 	saidAtOnce = 1024
 	// damagedWait is how long a doubt waits again if its repo cannot be read.
 	damagedWait = time.Minute
+	// clockSlack is how far ahead of the date a doubt may have been stored. Beyond that it begins its wait anew.
+	clockSlack = 10 * time.Second
 )
 
-// Doubting adds doubts to Tap's consumer. It needs version.Eighth.
-type Doubting struct {
-	Doubts []store.Doubt
-	// Waits says for each of them how long an old copy may yet be applied.
-	Waits []time.Duration
-}
-
-// Doubt stores them, gives some that have waited their mends, and forgets some whose mends are acked. It reports whether more
+// Doubt stores some for Tap's consumer, gives some that have waited their mends, and forgets some whose mends are acked. It reports whether more
 // of that is due. Anyone may add doubts, since a node that wakes from a pause knows of copies that the present hub does not.
-func (cs *Consumers) Doubt(u Update, in Doubting) (more bool, _ error) {
+// It needs version.Eighth.
+func (cs *Consumers) Doubt(u Update, in []store.Doubt) (more bool, _ error) {
 	c := cs.byName[tapName]
 	if c == nil || c.Dropped != 0 {
 		return false, nil
 	}
 	log := &u.Header.Changes
-	wait := func(d store.Doubt, by time.Duration) {
-		u.PutDoubt(c.ID, store.DoubtKey{At: PositionAt(u.Now.Add(by)), Serial: Tick(log, u.Now)}, d)
+	wait := func(d store.Doubt) {
+		u.PutDoubt(c.ID, store.DoubtKey{At: PositionAt(u.Now.Add(d.Wait)), Serial: Tick(log, u.Now)}, d)
 	}
-	for i, d := range in.Doubts {
+	for _, d := range in {
 		s, err := cs.view.State(d.DID)
 		if err != nil {
 			return false, err
 		} else if s.Status == actor.Erased {
 			d = erasedDoubt(d)
 		}
-		wait(d, in.Waits[i])
+		wait(d)
 	}
 	var failure error
 	room := saidAtOnce
@@ -58,7 +54,10 @@ func (cs *Consumers) Doubt(u Update, in Doubting) (more bool, _ error) {
 		switch u.DeleteDoubt(c.ID, k); {
 		case k.Mend:
 		case s.Damaged:
-			wait(d, damagedWait)
+			d.Wait = damagedWait
+			wait(d)
+		case k.At > PositionAt(u.Now):
+			wait(d)
 		default:
 			notify(u, c.ID, mendNotice)
 			u.PutDoubt(c.ID, store.DoubtKey{Mend: true, At: log.Head}, d)
@@ -72,15 +71,16 @@ func (cs *Consumers) Doubt(u Update, in Doubting) (more bool, _ error) {
 	return room <= 0, err
 }
 
-// dueDoubts calls fn for those that have waited, and those whose mends are acked, until it returns false.
+// dueDoubts calls fn for those that have waited, those that a fast clock has dated, and those whose mends are acked, until it returns false.
 func dueDoubts(v store.View, consumer uint32, ack Position, now time.Time, fn func(store.DoubtKey, store.Doubt) bool) error {
 	going := true
 	each := func(mends bool, upTo uint64) error {
 		return v.Doubts(consumer, mends, "", func(k store.DoubtKey, d store.Doubt) bool {
-			if k.At <= upTo {
+			due := k.At <= upTo || !mends && k.At > PositionAt(now.Add(d.Wait+clockSlack))
+			if due {
 				going = fn(k, d)
 			}
-			return going && k.At <= upTo
+			return going && due
 		})
 	}
 	if err := each(false, PositionAt(now)); err != nil || !going {

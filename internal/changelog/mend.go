@@ -67,13 +67,14 @@ func (r *reader) takeMend(e *Entry) error {
 	isDeletion := func(s store.Said) bool { return s.Status == actor.Deleted }
 	// Its deletion is all that takes away the records which nobody can name.
 	wipe := len(records) > 0 || slices.ContainsFunc(identities, func(s store.Said) bool { return isDeletion(s) && s.Undone })
-	if !p.loaded {
-		if !wipe {
-			return r.mendIdentity(p.asPurged(), e.At, identities)
-		} else if err := r.mendIdentity(deletion, e.At, []store.Said{{Undone: true}}); err != nil {
+	if !p.loaded { // This takes the same slots whatever an erasure makes of the doubt.
+		if wipe {
+			identities = []store.Said{{Status: actor.Deleted}}
+		}
+		if err := r.mendIdentity(deletion, e.At, []store.Said{{Status: actor.Deleted, Undone: wipe}}); err != nil {
 			return err
 		}
-		return r.mendIdentity(p.asPurged(), e.At, []store.Said{{Status: actor.Deleted}})
+		return r.mendIdentity(p.asPurged(), e.At, identities)
 	}
 	if holds, err := r.holds(p, e.At); err != nil {
 		return err

@@ -23,7 +23,7 @@ type consumerCalls struct {
 	grant            *rpc.Method[grantRequest, uint64]
 	ack              *rpc.Method[[]changelog.Acked, none]
 	handleChecks     *rpc.Method[changelog.HandleChecks, none]
-	doubt            *rpc.Method[changelog.Doubting, bool]
+	doubt            *rpc.Method[[]store.Doubt, bool]
 	resume           *rpc.Method[string, none]
 	notePossibleLoss *rpc.Method[uint64, none]
 	dropConsumer     *rpc.Method[dropRequest, none]
@@ -92,7 +92,7 @@ func (n *Node) registerConsumerCalls() consumerCalls {
 		handleChecks: onConsumers(n, "consumer.checks", func(u update, cs consumers, h changelog.HandleChecks) (none, error) {
 			return none{}, cs.PutHandleChecks(u, h)
 		}),
-		doubt: onConsumers(n, "consumer.mends", func(u update, cs consumers, d changelog.Doubting) (bool, error) {
+		doubt: onConsumers(n, "consumer.mends", func(u update, cs consumers, d []store.Doubt) (bool, error) {
 			return cs.Doubt(u, d)
 		}),
 		resume: onConsumers(n, "consumer.resume", func(u update, cs consumers, name string) (none, error) {
@@ -160,7 +160,7 @@ func (n *Node) PutHandleChecks(ctx context.Context, shard int, h changelog.Handl
 }
 
 // Doubt is [changelog.Consumers.Doubt] in one shard. It needs version.Eighth.
-func (n *Node) Doubt(ctx context.Context, shard int, d changelog.Doubting) (more bool, _ error) {
+func (n *Node) Doubt(ctx context.Context, shard int, d []store.Doubt) (more bool, _ error) {
 	return n.calls.doubt.Call(ctx, shard, d)
 }
 

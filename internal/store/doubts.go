@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -13,6 +14,8 @@ import (
 type Doubt struct {
 	DID  string `cbor:"1,keyasint"`
 	Said []Said `cbor:"2,keyasint"`
+	// Wait is how long it was to wait when it was stored.
+	Wait time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 // Said is what one event told the app.

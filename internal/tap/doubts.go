@@ -33,7 +33,7 @@ func doubtTime(ackTimeout time.Duration) time.Duration {
 
 // eventHead returns an event as far as its record's content.
 func eventHead(event []byte) []byte {
-	const cidField = `","cid":"` // No earlier field can hold a quote.
+	const cidField = `cid":"` // No earlier name ends so, and no earlier value holds a quote.
 	at := bytes.Index(event, []byte(cidField))
 	if at < 0 {
 		return event

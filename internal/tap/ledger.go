@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -42,7 +41,7 @@ type ledger struct {
 	// stores reports whether shards can. Until then, see oldformat7.go.
 	stores  func() bool
 	shardOf func(did string) int
-	put     func(ctx context.Context, shard int, d changelog.Doubting) (more bool, _ error)
+	put     func(ctx context.Context, shard int, d []store.Doubt) (more bool, _ error)
 	count   atomic.Int64
 
 	mu      sync.Mutex
@@ -127,16 +126,16 @@ func (l *ledger) store(ctx context.Context, shard int, now time.Time) (more bool
 		did  string
 		wait time.Duration
 	}
-	var req changelog.Doubting
+	var req []store.Doubt
 	rows := map[row]int{}
 	for _, d := range batch {
 		r := row{d.did, (max(d.until.Sub(now), 0) + storeAfter - 1).Truncate(storeAfter)}
 		i, ok := rows[r]
 		if !ok {
 			i, rows[r] = len(rows), len(rows)
-			req.Doubts, req.Waits = append(req.Doubts, store.Doubt{DID: d.did}), append(req.Waits, r.wait)
+			req = append(req, store.Doubt{DID: d.did, Wait: r.wait})
 		}
-		if said := &req.Doubts[i].Said; len(*said) == 0 || (*said)[len(*said)-1] != d.said {
+		if said := &req[i].Said; len(*said) == 0 || (*said)[len(*said)-1] != d.said {
 			*said = append(*said, d.said)
 		}
 	}

@@ -42,7 +42,7 @@ func newMirror(t testing.TB, stores bool) *mirror {
 	require.NoError(t, err)
 	m.consumer, m.logged, m.now, m.fetch = opened.Consumer, opened.From, time.Now(), m.readShard
 	m.ledger.stores = func() bool { return m.stores }
-	m.ledger.put = func(_ context.Context, _ int, d changelog.Doubting) (more bool, err error) {
+	m.ledger.put = func(_ context.Context, _ int, d []store.Doubt) (more bool, err error) {
 		m.shard.Update(func(u changelog.Update, cs *changelog.Consumers) {
 			u.Now = m.now
 			more, err = cs.Doubt(u, d)
@@ -358,6 +358,18 @@ func TestADoubtGoesOnceItsMendIsAcked(t *testing.T) {
 	require.True(t, due())
 	m.storeDoubts()
 	require.False(t, due())
+}
+
+func TestADoubtThatAFastClockHasDatedWaitsNoLonger(t *testing.T) {
+	m := newMirror(t, true)
+	m.do(alice, "create a", "delete a")
+	create := m.drain()[1].text
+	m.now = m.now.Add(time.Hour)
+	m.ledger.report([]byte(create), m.now.Add(time.Minute), false)
+	m.storeDoubts()
+	m.now = m.now.Add(-time.Hour)
+	require.Empty(t, m.after(59*time.Second))
+	require.Equal(t, []string{"delete a"}, m.after(time.Second))
 }
 
 // An event that a paused node writes as it wakes, or that the network has kept, arrives when no hub reckons with it any more.
