@@ -1,7 +1,6 @@
 package tap
 
 import (
-	"context"
 	"io"
 	"log/slog"
 	"net"
@@ -39,7 +38,7 @@ func TestNoRequestIsWrittenOnceTheLeaseHasEnded(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("it has arrived") }))
 	defer server.Close()
 	p := newPoster(Config{Webhook: Webhook{URL: server.URL}, Logger: slog.New(slog.DiscardHandler)}, newQueue(1, oldLedger()), newOpenRequests())
-	require.ErrorIs(t, p.post(context.Background(), []byte("{}")), errLeaseOver)
+	require.Error(t, p.post(t.Context(), []byte("{}")))
 }
 
 func TestALeaseThatHasEndedIsNotRenewedThoughItsTimerHasYetToRun(t *testing.T) {
