@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // playStories runs each in a child that calls playStory.
@@ -117,6 +119,13 @@ func sealStories() []story {
 		time.Sleep(8 * time.Minute)
 		require.False(m.t, m.serves(k.p))
 		k.bringBack(true).expect("snapshot ", bulkyKeys, 1)
+	}}, {"the move shows nine minutes late, which is an open bug", func(m *mirror) {
+		k := m.keep()
+		m.with(func() { m.setStatus(k.p, deleted) })
+		time.Sleep(9 * time.Minute)
+		kept := m.info(k.p).Loaded
+		testenv.ExpectFailure(m.t, func(t assert.TestingT) { assert.True(t, kept) })
+		k.bringBack(true).hasItsKeys()
 	}}, {"an app counts the account down, and leaves its key to the mirror", func(m *mirror) {
 		key := []byte("counted")
 		m.cfg.Apps = []app.Config{{Name: "census", Version: 1, App: app.Func(func(_ context.Context, c *app.Change, b *app.Batch) error {

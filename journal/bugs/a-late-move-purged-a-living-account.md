@@ -15,4 +15,4 @@
 
 **Left.** This moves the limit. A move that shows later still costs a purge, and no wait within ten minutes can prevent that.
 
-**Test.** "the move shows eight minutes late" in `virtual.TestAMoveThatShowsLateCostsNoPrivateKey`.
+**Test.** "the move shows eight minutes late" in `virtual.TestAMoveThatShowsLateCostsNoPrivateKey`. Its story of nine minutes is expected to fail.
