@@ -19,3 +19,15 @@ As it is, one node at a time reads slowly, as all did at version 6. That time wa
 **`Oldest` stays 6.** The rules allow 7. But the fifth release's clusters, and the sixth's that were never raised, would then have to stop, and the docs of both promise them an upgrade with no stop. The upgrade seeds now start from 7 and from 6 in turn.
 
 **The public API.** The sixth release's examples, Larkfeed and backlinks compile unchanged in a module of their own. `apidiff` finds one break: `AppConfig` has a slice now, so `==` on it no longer compiles.
+
+## Real programs
+
+Three nodes from the sixth release at version 7, and the simulator, all on three cores of a busy machine. Every run kept every promise, and refused no read.
+
+| Run | Commits/s | Worst lag |
+|---|---|---|
+| `upgrade/small.toml`: a canary, a rollback, a kill among mixed programs and the raise, beside a load | 300 | 0.19 s |
+| `upgrade/reads.toml`, seed 1: also a snapshot to an old node, and judged counts, likers and searches at each stage. Seed 2 passed too. | 300 | 0.43 s |
+| All nodes new at version 7 for 50 s of a load of 628,000 records, and then all taken back, with a kill and a wipe | 1,000 | 0.45 s |
+
+`upgrade.toml` itself, at 15,000 commits/s, was not run.

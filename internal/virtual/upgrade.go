@@ -16,7 +16,7 @@ import (
 // baseOf returns the versions of the program that a seed's nodes are upgraded from. It is this one, acting older.
 // Seeds take the earlier versions in turn, and seed 1 the last release's.
 func baseOf(seed uint64) version.Range {
-	earlier := uint64(max(version.Newest-version.Oldest, 1))
+	const earlier = max(version.Newest-version.Oldest, 1)
 	return version.Range{Oldest: version.Oldest, Newest: version.Oldest + int((earlier-seed%earlier)%earlier)}
 }
 
