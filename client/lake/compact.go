@@ -17,7 +17,7 @@ func (s *session) keepCompacting() {
 	look := time.NewTicker(min(s.Every, time.Second))
 	defer look.Stop()
 	for {
-		for _, c := range s.sizes.plan(s.state.Load().Files, time.Now()) {
+		for _, c := range s.sizes.planWithin(s.state.Load(), time.Now(), s.Keep) {
 			room := s.follower.Workers
 			if c.partition == "" || busy[""] {
 				room++

@@ -34,10 +34,10 @@ func (s *session) connect(node string) (committed bool, err error) {
 	defer watching.Wait()
 	connected, end := context.WithCancelCause(s.ctx)
 	defer end(nil)
-	marks := &marks{session: s, node: node, behind: s.follower.Workers}
+	marks := &marks{session: s, node: node, workers: make([]sink.Age, s.follower.Workers)}
 	marks.ask(connected)
 	watching.Go(func() { marks.watch(connected); end(errWholer) })
-	s.follower.CaughtUp = marks.caughtUp
+	watching.Go(func() { marks.listen(connected, s.arrived) })
 	committed, err = s.follower.Follow(connected, node, slices.Clone(s.state.Load().Cursors), func(ctx context.Context, b *sink.Batch) error {
 		out := s.newOutput(ctx, "")
 		defer out.release()
@@ -50,7 +50,8 @@ func (s *session) connect(node string) (committed bool, err error) {
 			return ctx.Err()
 		}
 		return s.commit(ctx, func(next *manifest) {
-			next.Cursors[b.Worker], next.Files, next.Partial = b.To, append(next.Files, out.files...), marks.of(next)
+			next.Cursors[b.Worker], next.Files = b.To, append(next.Files, out.files...)
+			marks.add(next, b.Worker, b.Age)
 		})
 	})
 	return committed, cmp.Or(context.Cause(connected), err)

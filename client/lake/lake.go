@@ -70,34 +70,6 @@ type Sink struct {
 	Logger *slog.Logger
 }
 
-// View returns the DuckDB statement that makes the view records of a folder.
-//
-// DuckDB takes no list of files from a query. But it takes the columns of a set of files from the first, which is the newest
-// manifest, and evaluates typeof while it plans. So a manifest lists its files in a type, and a query opens no others.
-// The cardinality has it hold the tombstones in memory, and never the records. Left alone, it would
-// take a folder such as version=2 for a column. The schema lets it read files of layout 1, which lack first_seen_at.
-func View(folder string) string {
-	return strings.ReplaceAll(`CREATE OR REPLACE VIEW records AS SELECT r.did, r.collection, r.rkey, cid, record, cbor, first_seen_at,
-  split_part(typeof(m.partial), '"', 2)::VARCHAR[] AS partial
-FROM (FROM read_parquet('lake/manifests/*.parquet', hive_partitioning = false) LIMIT 0) m
-RIGHT JOIN read_parquet('lake/records/*.parquet', filename = true, hive_partitioning = false, schema = MAP {
-  'did': ('did', 'VARCHAR', NULL), 'collection': ('collection', 'VARCHAR', NULL), 'rkey': ('rkey', 'VARCHAR', NULL),
-  'cid': ('cid', 'VARCHAR', NULL), 'record': ('record', 'JSON', NULL), 'cbor': ('cbor', 'BLOB', NULL),
-  'first_seen_at': ('first_seen_at', 'TIMESTAMPTZ', NULL), 'version': ('version', 'BIGINT', NULL)
-}::MAP(VARCHAR, STRUCT(name VARCHAR, type VARCHAR, default_value VARCHAR))) r ON false
-ANTI JOIN read_parquet('lake/deletes/*.parquet', filename = true, hive_partitioning = false, explicit_cardinality = 1) a
-  ON contains(typeof(m.files), parse_filename(a.filename))
-  AND a.did = r.did AND a.collection = '*' AND a.version > r.version
-ANTI JOIN read_parquet('lake/deletes/*.parquet', filename = true, hive_partitioning = false, explicit_cardinality = 1) d
-  ON contains(typeof(m.files), parse_filename(d.filename))
-  AND d.did = r.did AND d.collection = r.collection AND d.rkey = r.rkey AND d.version > r.version
-WHERE contains(typeof(m.files), parse_filename(r.filename)) AND r.collection <> '';
-`, "'lake/", "'"+literalPath.Replace(strings.TrimSuffix(folder, "/"))+"/")
-}
-
-// literalPath keeps a name from being read as SQL or as a pattern.
-var literalPath = strings.NewReplacer("'", "''", "[", "[[]", "*", "[*]", "?", "[?]")
-
 // Run rides out failures of nodes and of the store. It returns nil once ctx ends, or else an error that needs a person.
 func (s Sink) Run(ctx context.Context) error {
 	if s.Every < 0 || s.Keep < 0 {
@@ -114,24 +86,30 @@ func (s Sink) Run(ctx context.Context) error {
 
 func (s Sink) run(ctx context.Context, st store, sizes sizes) error {
 	s.Every, s.Keep = cmp.Or(s.Every, DefaultEvery), cmp.Or(s.Keep, DefaultKeep)
-	if err := prepare(ctx, st); err != nil {
-		return fmt.Errorf("%s: %w", s.Folder, err)
-	}
 	follower := &sink.Follower{
-		Nodes: s.Nodes, Workers: s.Workers, Logger: s.Logger, HowToEmpty: "and give the export a new folder",
+		Nodes: s.Nodes, Workers: s.Workers, Logger: s.Logger, CommitIdle: true, HowToEmpty: "and give the export a new folder",
 		Limits: sink.Limits{BatchBytes: 1 << 30, RunBytes: sizes.runBytes, ReadAhead: 32, Gap: s.Every},
 		Feed:   client.Feed{Name: s.Consumer, Collections: s.Collections, Password: s.Password, Detail: "new", AllRepos: true, ActiveOnly: true, Replace: true},
 	}
 	w := newWriter(s, follower, st, sizes)
+	prepared := false
 	var current *session // It outlives a node's failure, so that compactions go on.
 	defer func() { current.end() }()
 	return follower.Run(ctx, func(node string) (committed bool, err error) {
+		if !prepared {
+			if err := prepare(ctx, st); mayPass(err) {
+				return false, sink.Passing(err)
+			} else if err != nil {
+				return false, fmt.Errorf("%s: %w", s.Folder, err)
+			}
+			prepared = true
+		}
 		if current == nil || current.ctx.Err() != nil {
 			current.end()
 			if current, err = w.takeOver(ctx, node); err != nil {
 				return false, err
 			}
 		}
-		return current.follow(node)
+		return current.follow(w.answering(current.ctx, node))
 	})
 }

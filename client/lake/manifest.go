@@ -73,12 +73,17 @@ type manifest struct {
 	Cursors     []string `json:"cursors"`
 	// Partial has the reasons why the view may lack something, in order.
 	Partial []string `json:"partial"`
+	// AsOf is when the mirror was as the files are, if that is known. They are stale once they are older than Fresh.
+	AsOf  time.Time     `json:"asOf,omitzero"`
+	Fresh time.Duration `json:"fresh,omitempty"`
 	// Version is no lower than that of any row.
 	Version int64 `json:"version"`
 	// Files has each partition's tombstones after the rows that they cancel.
 	Files []file `json:"files"`
 	// Retired has the time at which each file that queries may still be reading left Files.
 	Retired map[string]time.Time `json:"retired"`
+	// RetiredBytes has their sizes, if the release that retired them noted those.
+	RetiredBytes map[string]int64 `json:"retiredBytes,omitempty"`
 }
 
 type file struct {
@@ -89,11 +94,16 @@ type file struct {
 	Bytes     int64  `json:"bytes"`
 	// Due is the earliest of its tombstones'.
 	Due int64 `json:"due,omitempty"`
+	// Unsound is for a file of layout 1, whose page index hides its rows from some readers.
+	Unsound bool `json:"unsound,omitempty"`
 }
 
 func (f file) hasTombstones() bool { return strings.HasPrefix(f.Name, deletesDir) }
 
-// fileName is unique, since a term is the number of the manifest that began a session. None is a part of another.
+// firstCounts is the range from which a session draws its first count. Two share a term if the store has let both write its manifest.
+const firstCounts = 1e12
+
+// fileName is unique. A term is the number of the manifest that began a session. None is a part of another.
 func fileName(dir string, term, count int64) string {
 	// A query looks for each name in the sorted list of all. An initial that is nowhere else lets it skip most of that.
 	const initials = "bcdfghijklmnosvwxyz"
@@ -127,19 +137,33 @@ func (m *manifest) encode() ([]byte, error) {
 		names = append(names, path.Base(f.Name))
 	}
 	slices.Sort(names)
-	typeWith := func(text string) parquet.Node {
-		return parquet.Optional(parquet.Group{text: parquet.Leaf(parquet.BooleanType)})
+	mark := []string{"[" + strings.Join(m.Partial, ",") + "]"}
+	if !m.AsOf.IsZero() {
+		mark = append(mark, "as of "+m.AsOf.Format(time.RFC3339), fmt.Sprint("stale from ", m.AsOf.Add(m.Fresh).Unix()))
+	}
+	typeWith := func(texts ...string) parquet.Node {
+		fields := parquet.Group{} // It sorts them.
+		for _, text := range texts {
+			fields[text] = parquet.Leaf(parquet.BooleanType)
+		}
+		return parquet.Optional(fields)
 	}
 	schema := parquet.NewSchema("manifest", parquet.Group{
 		"files":   typeWith(strings.Join(names, " ")),
-		"partial": typeWith("[" + strings.Join(m.Partial, ",") + "]"),
+		"partial": typeWith(mark...),
 		"state":   parquet.JSON(),
 	})
 	var out bytes.Buffer
 	w := parquet.NewGenericWriter[any](&out, schema, table.Compression(false), parquet.SkipPageBounds("state"), parquet.SkipPageStatistics("state"))
-	_, err = w.WriteRows([]parquet.Row{{parquet.NullValue(), parquet.NullValue().Level(0, 0, 1), parquet.ByteArrayValue(state).Level(0, 0, 2)}})
-	err = errors.Join(err, w.Close())
-	return out.Bytes(), err
+	var row parquet.Row
+	for column := range 1 + len(mark) {
+		row = append(row, parquet.NullValue().Level(0, 0, column))
+	}
+	if _, err := w.WriteRows([]parquet.Row{append(row, parquet.ByteArrayValue(state).Level(0, 0, len(row)))}); err != nil {
+		return nil, err
+	}
+	offset, footer, err := table.End(w)
+	return append(out.Bytes()[:offset], footer...), err
 }
 
 // newestNumber returns 0 if there is no manifest.
@@ -203,7 +227,16 @@ func prepare(ctx context.Context, st store) error {
 
 // isForeign reports whether a name is none that comes before the first manifest.
 func isForeign(name string) bool {
-	return !slices.Contains(allDirs, name) && name != "lost+found" && !strings.HasPrefix(path.Base(name), firstFile)
+	base := path.Base(name)
+	return !slices.Contains(allDirs, name) && name != "lost+found" && !strings.HasPrefix(base, firstFile) && !strings.HasPrefix(base, "._") && base != ".DS_Store"
+}
+
+// upgrade gives a manifest the present layout.
+func (m *manifest) upgrade() {
+	for i, f := range m.Files {
+		m.Files[i].Unsound = f.Unsound || m.Layout == 1 && !f.hasTombstones()
+	}
+	m.Layout = layout
 }
 
 // isUnused reports whether no batch has been committed.

@@ -18,6 +18,8 @@ const (
 	mergeFiles, mergeGrowth = 8, 4
 	// So many are merged before anything else, since the root can be full for hours after a first load.
 	crowdFiles = 64
+	// A folder is crowded once its replaced files take more than one retiredShare of the others' room, and retiredSlack.
+	retiredShare, retiredSlack = 4, 1 << 20
 )
 
 // compaction rewrites consecutive files of one partition.
@@ -30,6 +32,32 @@ type compaction struct {
 	last bool
 	// due says that it has a tombstone that is.
 	due bool
+}
+
+// planWithin bounds the room that replaced files take, each of which stays for keep. In a crowded
+// folder, a tombstone that is due waits that long for others. Unsound files are mended when nothing else needs their partition.
+func (z sizes) planWithin(m *manifest, now time.Time, keep time.Duration) []compaction {
+	var live, retired int64
+	for _, f := range m.Files {
+		live += f.Bytes
+	}
+	for _, bytes := range m.RetiredBytes {
+		retired += bytes
+	}
+	if retired > live/retiredShare+retiredSlack {
+		return z.plan(m.Files, now.Add(-keep))
+	}
+	all := z.plan(m.Files, now)
+	taken := map[string]bool{}
+	for _, c := range all {
+		taken[c.partition] = true
+	}
+	for _, f := range m.Files {
+		if f.Unsound && !taken[f.Partition] {
+			all, taken[f.Partition] = append(all, compaction{partition: f.Partition, inputs: []file{f}}), true
+		}
+	}
+	return all
 }
 
 // plan returns the compactions that are needed, at most one for each partition, with the most pressing first.

@@ -22,17 +22,17 @@ func (m *model) files(partition string, rows, tombstones, due int64) (files []fi
 	const rowBytes, tombstoneBytes, fileRows = 175, 40, 3_000_000
 	for ; rows > 0; rows -= fileRows {
 		m.names, m.written = m.names+1, m.written+min(rows, fileRows)
-		files = append(files, file{fileName(recordsDir, 1, m.names), partition, min(rows, fileRows), min(rows, fileRows) * rowBytes, 0})
+		files = append(files, file{fileName(recordsDir, 1, m.names), partition, min(rows, fileRows), min(rows, fileRows) * rowBytes, 0, false})
 	}
 	if m.names++; tombstones > 0 {
-		files = append(files, file{fileName(deletesDir, 1, m.names), partition, tombstones, tombstones * tombstoneBytes, due})
+		files = append(files, file{fileName(deletesDir, 1, m.names), partition, tombstones, tombstones * tombstoneBytes, due, false})
 	}
 	return files
 }
 
 func (m *model) compact(t *testing.T, now time.Time) {
 	for plans := fullSize.plan(m.Files, now); len(plans) > 0; plans = fullSize.plan(m.Files, now) {
-		m.Retired = map[string]time.Time{}
+		m.Retired, m.RetiredBytes = map[string]time.Time{}, map[string]int64{}
 		var added []file
 		for _, c := range plans {
 			var rows, tombstones, bytes int64

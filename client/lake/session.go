@@ -1,6 +1,7 @@
 package lake
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -8,11 +9,11 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	random "math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -39,10 +40,14 @@ type writer struct {
 	sizes       sizes
 	compression parquet.WriterOption
 	name        string
+	// arrived is raised by changes that have come.
+	arrived syncx.Signal
 }
 
 func newWriter(s Sink, follower *sink.Follower, st store, sizes sizes) *writer {
-	return &writer{s, follower, st, sizes, table.Compression(s.Zstd), rand.Text()}
+	w := &writer{s, follower, st, sizes, table.Compression(s.Zstd), rand.Text(), syncx.NewSignal()}
+	follower.Arrived = w.arrived.Raise
+	return w
 }
 
 func (w *writer) renewEvery() time.Duration { return min(w.Every, DefaultEvery) }
@@ -63,6 +68,7 @@ type session struct {
 
 	committing sync.Mutex
 	failed     error
+	written    []byte // the last manifest
 	state      atomic.Pointer[manifest]
 }
 
@@ -95,16 +101,23 @@ func (w *writer) takeOver(ctx context.Context, node string) (*session, error) {
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.term = last.Number + 1
+	s.files.Store(random.Int64N(firstCounts))
 	s.version.Store(last.Version)
 	s.state.Store(&last)
+	began := time.Now()
 	err = s.commit(ctx, func(next *manifest) {
-		next.Layout = layout
+		next.upgrade()
 		if next.Writer, next.Lease = w.name, 2*w.renewEvery()+w.sizes.leaseSlack; len(next.Cursors) != w.follower.Workers {
 			next.Cursors = w.follower.Redivide(next.Cursors)
 		}
 	})
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		err = errors.Join(err, w.makeRoom(ctx, &last))
+	if err == nil {
+		// Some stores take both of two writes that overlap. By now a rival's has replaced this one, and a second commit finds that out.
+		syncx.Sleep(ctx, time.Since(began))
+		err = s.commit(ctx, func(*manifest) {})
+	}
+	if isFull(err) {
+		err = errors.Join(err, w.makeRoom(ctx, s.state.Load()))
 	}
 	if err != nil {
 		return nil, err
@@ -177,6 +190,8 @@ func (s *session) commit(ctx context.Context, edit func(next *manifest)) error {
 	next.Cursors, next.Files = slices.Clone(next.Cursors), slices.Clone(next.Files)
 	next.Retired = maps.Collect(maps.All(next.Retired))
 	maps.DeleteFunc(next.Retired, func(_ string, at time.Time) bool { return next.At.Sub(at) > s.Keep })
+	next.RetiredBytes = maps.Collect(maps.All(next.RetiredBytes))
+	maps.DeleteFunc(next.RetiredBytes, func(name string, _ int64) bool { return next.Retired[name].IsZero() })
 	edit(&next)
 	if err := s.write(ctx, &next); err != nil {
 		s.failed = sink.Passing(err)
@@ -190,9 +205,12 @@ func (s *session) commit(ctx context.Context, edit func(next *manifest)) error {
 }
 
 func (s *session) write(ctx context.Context, m *manifest) error {
-	data, err := m.encode()
+	err := s.checkWritten(ctx, m.Number-1)
 	if err == nil {
-		err = s.store.claim(ctx, manifestName(m.Number), data)
+		s.written, err = m.encode()
+	}
+	if err == nil {
+		err = s.store.claim(ctx, manifestName(m.Number), s.written)
 	}
 	newest := int64(0)
 	if err == nil { // A sink that was paused may find its number free because that manifest has been swept.
@@ -204,10 +222,22 @@ func (s *session) write(ctx context.Context, m *manifest) error {
 	return err
 }
 
+// checkWritten stops a session whose last manifest a rival has replaced or swept.
+func (s *session) checkWritten(ctx context.Context, number int64) error {
+	if s.written == nil {
+		return nil
+	}
+	data, err := s.store.read(ctx, manifestName(number))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(data, s.written) {
+		return errOvertaken
+	}
+	return err
+}
+
 // retire takes files out of a manifest, and puts others in the place of the first.
 func (m *manifest) retire(old []file, replacements ...file) {
 	for _, f := range old {
-		m.Retired[f.Name] = m.At
+		m.Retired[f.Name], m.RetiredBytes[f.Name] = m.At, f.Bytes
 	}
 	var kept []file
 	for _, f := range m.Files {

@@ -11,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/larkfeed/atmirror/internal/bucket"
 )
@@ -22,6 +23,8 @@ type store interface {
 	finish(ctx context.Context, name string, file *os.File) error
 	// claim stores a small file, or gives [fs.ErrExist].
 	claim(ctx context.Context, name string, data []byte) error
+	// read returns a small file, and needs no room.
+	read(ctx context.Context, name string) ([]byte, error)
 	open(ctx context.Context, name string) (*os.File, error)
 	// list returns a directory's names in order. That of "" has the store's files, or at least its top level.
 	list(ctx context.Context, dir string) ([]string, error)
@@ -39,6 +42,13 @@ func openStore(ctx context.Context, address string) (store, error) {
 	}
 	return inBucket{b.(bucket.Creator)}, nil
 }
+
+// mayPass tells a store that is down or full from one that was named wrongly, or refuses.
+func mayPass(err error) bool {
+	return isFull(err) || errors.Is(err, syscall.EIO) || bucket.MayPass(err)
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // partial ends the name of a file that is being written.
 const partial = ".partial"
@@ -90,6 +100,10 @@ func (d folder) claim(_ context.Context, name string, data []byte) error {
 	return d.sync(path.Dir(name))
 }
 
+func (d folder) read(_ context.Context, name string) ([]byte, error) {
+	return os.ReadFile(d.path(name))
+}
+
 func (d folder) open(_ context.Context, name string) (*os.File, error) { return os.Open(d.path(name)) }
 
 func (d folder) list(_ context.Context, dir string) (names []string, _ error) {
@@ -131,6 +145,15 @@ func (b inBucket) finish(ctx context.Context, name string, file *os.File) error 
 
 func (b inBucket) claim(ctx context.Context, name string, data []byte) error {
 	return b.bucket.Create(ctx, name, bytes.NewReader(data))
+}
+
+func (b inBucket) read(ctx context.Context, name string) ([]byte, error) {
+	body, err := b.bucket.Get(ctx, name, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(body)
 }
 
 func (b inBucket) open(ctx context.Context, name string) (*os.File, error) {

@@ -31,14 +31,17 @@ type Bucket interface {
 	List(ctx context.Context, prefix string) iter.Seq2[Object, error]
 	// Delete passes over missing objects.
 	Delete(ctx context.Context, keys ...string) error
-	// OldVersions yields what the store still keeps of deleted and replaced objects with a prefix.
+	// OldVersions yields what the store still keeps of deleted and replaced objects with a prefix. A key's marks follow its contents.
 	OldVersions(ctx context.Context, prefix string) iter.Seq2[Version, error]
-	// Destroy deletes such versions for good.
+	// Destroy deletes such versions for good. While the store keeps a content, the marks that hide it stay too.
 	Destroy(ctx context.Context, versions ...Version) error
 }
 
 // Version is an object's former content, or the mark of its deletion.
-type Version struct{ Key, ID string }
+type Version struct {
+	Key, ID string
+	IsMark  bool
+}
 
 // Creator is a bucket that asks its store for a conditional write. Some stores ignore the condition.
 type Creator interface {

@@ -1,10 +1,12 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -28,20 +30,42 @@ func (b *s3Bucket) Delete(ctx context.Context, keys ...string) error {
 	for i, key := range keys {
 		objects[i].Key = new(b.prefix + key)
 	}
-	return b.delete(ctx, objects)
+	kept := refusals{}
+	return cmp.Or(b.delete(ctx, objects, kept), kept.first())
 }
 
+// Destroy takes the marks last. Object Lock keeps a version but never its mark, without which the object would be back.
 func (b *s3Bucket) Destroy(ctx context.Context, versions ...Version) error {
-	objects := make([]types.ObjectIdentifier, len(versions))
-	for i, v := range versions {
-		objects[i] = types.ObjectIdentifier{Key: new(b.prefix + v.Key), VersionId: &v.ID}
+	kept := refusals{}
+	for _, marks := range []bool{false, true} {
+		var objects []types.ObjectIdentifier
+		for _, v := range versions {
+			if key := b.prefix + v.Key; v.IsMark == marks && kept[key] == nil {
+				objects = append(objects, types.ObjectIdentifier{Key: &key, VersionId: &v.ID})
+			}
+		}
+		if err := b.delete(ctx, objects, kept); err != nil {
+			return err
+		}
 	}
-	return b.delete(ctx, objects)
+	return kept.first()
 }
 
-func (b *s3Bucket) delete(ctx context.Context, objects []types.ObjectIdentifier) error {
+// refusals has why the store has kept something, by its whole key.
+type refusals map[string]error
+
+func (r refusals) first() error {
+	if len(r) == 0 {
+		return nil
+	}
+	key := slices.Min(slices.Collect(maps.Keys(r)))
+	return fmt.Errorf("deleting %s: %w", key, r[key])
+}
+
+// delete goes on past the objects that the store keeps.
+func (b *s3Bucket) delete(ctx context.Context, objects []types.ObjectIdentifier, kept refusals) error {
 	for chunk := range slices.Chunk(objects, maxDeleted) {
-		err := b.deleteTogether(ctx, chunk)
+		err := b.deleteTogether(ctx, chunk, kept)
 		if isUnknownRequest(err) || statusOf(err) == http.StatusBadRequest {
 			err = b.deleteEach(ctx, chunk)
 		}
@@ -52,7 +76,7 @@ func (b *s3Bucket) delete(ctx context.Context, objects []types.ObjectIdentifier)
 	return nil
 }
 
-func (b *s3Bucket) deleteTogether(ctx context.Context, objects []types.ObjectIdentifier) error {
+func (b *s3Bucket) deleteTogether(ctx context.Context, objects []types.ObjectIdentifier, kept refusals) error {
 	ctx, cancel := context.WithTimeout(ctx, 4*patience)
 	defer cancel()
 	out, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &b.name, Delete: &types.Delete{Objects: objects, Quiet: new(true)}}, withMD5)
@@ -61,7 +85,7 @@ func (b *s3Bucket) deleteTogether(ctx context.Context, objects []types.ObjectIde
 	}
 	for _, e := range out.Errors {
 		if code := aws.ToString(e.Code); code != "NoSuchKey" && code != "NoSuchVersion" {
-			return fmt.Errorf("deleting %s: %s", aws.ToString(e.Key), aws.ToString(e.Message))
+			kept[aws.ToString(e.Key)] = errors.New(aws.ToString(e.Message))
 		}
 	}
 	return nil
@@ -85,6 +109,7 @@ func (b *s3Bucket) deleteEach(ctx context.Context, objects []types.ObjectIdentif
 
 func (b *s3Bucket) OldVersions(ctx context.Context, prefix string) iter.Seq2[Version, error] {
 	return func(yield func(Version, error) bool) {
+		var held []Version // the marks of a key that may have more versions on the next page
 		for pages := s3.NewListObjectVersionsPaginator(b.client, &s3.ListObjectVersionsInput{Bucket: &b.name, Prefix: new(b.prefix + prefix)}); pages.HasMorePages(); {
 			ctx, cancel := context.WithTimeout(ctx, patience)
 			page, err := pages.NextPage(ctx)
@@ -98,12 +123,23 @@ func (b *s3Bucket) OldVersions(ctx context.Context, prefix string) iter.Seq2[Ver
 			if aws.ToBool(page.IsTruncated) && aws.ToString(page.NextKeyMarker) == "" {
 				return // The store has taken it for a plain listing.
 			}
-			old := slices.DeleteFunc(page.Versions, func(v types.ObjectVersion) bool { return v.IsLatest == nil || *v.IsLatest })
-			for _, marker := range page.DeleteMarkers {
-				old = append(old, types.ObjectVersion{Key: marker.Key, VersionId: marker.VersionId})
+			var old []Version
+			version := func(key, id *string, isMark bool) Version {
+				return Version{strings.TrimPrefix(aws.ToString(key), b.prefix), aws.ToString(id), isMark}
+			}
+			for _, v := range page.Versions {
+				if v.IsLatest != nil && !*v.IsLatest {
+					old = append(old, version(v.Key, v.VersionId, false))
+				}
+			}
+			old, held = append(old, held...), nil
+			for _, mark := range page.DeleteMarkers {
+				old = append(old, version(mark.Key, mark.VersionId, true))
 			}
 			for _, v := range old {
-				if id := aws.ToString(v.VersionId); id != "" && !yield(Version{strings.TrimPrefix(aws.ToString(v.Key), b.prefix), id}, nil) {
+				if v.IsMark && pages.HasMorePages() && b.prefix+v.Key == aws.ToString(page.NextKeyMarker) {
+					held = append(held, v)
+				} else if v.ID != "" && !yield(v, nil) {
 					return
 				}
 			}

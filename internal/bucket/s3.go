@@ -18,7 +18,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 const (
@@ -34,6 +36,25 @@ type s3Bucket struct {
 	client       *s3.Client
 	name, prefix string
 	hasVersions  atomic.Bool // as a reply has shown
+}
+
+// MayPass reports whether an error is that of a store which is down or busy, and not of wrong settings or rights.
+func MayPass(err error) bool {
+	call, ok := errors.AsType[*smithy.OperationError](err)
+	if !ok {
+		return false
+	} else if _, ofCredentials := errors.AsType[*smithy.OperationError](call.Err); ofCredentials {
+		return false
+	}
+	if _, unsent := errors.AsType[*smithyhttp.RequestSendError](err); unsent || errors.Is(err, context.DeadlineExceeded) {
+		return true
+	}
+	switch status := statusOf(err); status {
+	case http.StatusOK, http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests: // A reply can break off.
+		return true
+	default:
+		return status >= http.StatusInternalServerError && status != http.StatusNotImplemented
+	}
 }
 
 // Open makes no request.

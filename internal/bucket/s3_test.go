@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -118,6 +119,44 @@ func TestAStoreMayIgnoreTheQuestionForVersions(t *testing.T) {
 		}
 	})
 	require.Empty(t, maps.Collect(b.OldVersions(t.Context(), "")))
+}
+
+func TestALockedVersionStaysBehindItsMark(t *testing.T) {
+	const version, mark = "<Version><Key>f/%s</Key><VersionId>old</VersionId><IsLatest>false</IsLatest></Version>", "<DeleteMarker><Key>f/%s</Key><VersionId>mark</VersionId></DeleteMarker>"
+	asked := make(chan string, 2)
+	b := openStore(t, func(w http.ResponseWriter, r *http.Request) {
+		switch body, _ := io.ReadAll(r.Body); {
+		case r.Method == http.MethodPost:
+			if asked <- regexp.MustCompile(`(<.*?>)+`).ReplaceAllString(string(body), " "); strings.Contains(string(body), "old") {
+				fmt.Fprint(w, "<DeleteResult><Error><Key>f/locked</Key><Code>AccessDenied</Code><Message>retained</Message></Error></DeleteResult>")
+			}
+		case r.FormValue("key-marker") == "":
+			fmt.Fprintf(w, "<ListVersionsResult><IsTruncated>true</IsTruncated><NextKeyMarker>f/locked</NextKeyMarker>"+mark+version+mark+"</ListVersionsResult>", "free", "free", "locked")
+		default:
+			fmt.Fprintf(w, "<ListVersionsResult><IsTruncated>false</IsTruncated>"+version+"</ListVersionsResult>", "locked")
+		}
+	})
+	var old []bucket.Version
+	for v, err := range b.OldVersions(t.Context(), "") {
+		require.NoError(t, err)
+		old = append(old, v)
+	}
+	require.ErrorContains(t, b.Destroy(t.Context(), old...), "f/locked: retained")
+	require.Equal(t, " f/free old f/locked old true ", <-asked)
+	require.Equal(t, " f/free mark true ", <-asked)
+	require.Equal(t, bucket.Version{Key: "locked", ID: "mark", IsMark: true}, old[3], "a caller may destroy them in runs")
+}
+
+func TestOnlyAStoreThatIsDownOrBusyMayComeRight(t *testing.T) {
+	for status, want := range map[int]bool{0: true, 409: true, 429: true, 500: true, 503: true, 400: false, 403: false, 404: false, 501: false} {
+		err := openStore(t, func(w http.ResponseWriter, _ *http.Request) {
+			if status == 0 {
+				panic(http.ErrAbortHandler)
+			}
+			refuse(w, status, "No")
+		}).Put(t.Context(), "a", strings.NewReader(""))
+		require.Equal(t, want, bucket.MayPass(err), "%v", err)
+	}
 }
 
 func BenchmarkPut(b *testing.B) {

@@ -31,6 +31,8 @@ type Batch struct {
 	From   string
 	// To is known once Each has returned nil.
 	To string
+	// Age, likewise, is that of the place after them.
+	Age Age
 
 	first  []client.Change
 	stream *stream
@@ -47,6 +49,7 @@ func (b *Batch) Each(apply func([]client.Change) error) (err error) {
 			break
 		}
 	}
+	b.Age = b.stream.age
 	return err
 }
 
@@ -91,34 +94,34 @@ func (w *workers) follow(ctx context.Context, worker int) error {
 	if w.Workers > 1 {
 		feed.Part, feed.Parts = worker+1, w.Workers
 	}
+	s := &stream{Limits: w.Limits, messages: make(chan client.Message, w.Limits.ReadAhead), age: newAge(time.Now())}
 	conn, err := feed.Dial(ctx, w.node, w.cursors[worker])
 	if err != nil {
 		return w.feedError(w.node, err)
 	}
 	defer conn.Close()
 	w.Logger.Info("the sink is following the feed", "consumer", w.WorkerName(worker), "node", w.node)
-	s := &stream{Limits: w.Limits, messages: make(chan client.Message, w.Limits.ReadAhead)}
 	go s.read(ctx, func() (client.Message, error) {
 		msg, err := conn.Next()
+		if len(msg.Changes) > 0 && w.Arrived != nil {
+			w.Arrived()
+		}
 		return msg, w.feedError(w.node, err)
 	})
 	// The stored cursor is acked first, since the last sink may have died before it could.
-	for tell := w.CaughtUp; ; {
+	for {
 		if w.unplaced.Load() == 0 {
 			_ = conn.Ack(w.cursors[worker]) // The reader learns why a connection has ended.
 		}
 		if err := w.commitNext(ctx, &Batch{Worker: worker, From: w.cursors[worker], stream: s}); err != nil {
 			return err
-		} else if s.caughtUp && tell != nil {
-			tell(ctx)
-			tell = nil
 		}
 	}
 }
 
 // commitNext commits changes up to a cursor, unless the feed is idle.
 func (w *workers) commitNext(ctx context.Context, b *Batch) (err error) {
-	if b.first, b.To, err = b.stream.gather(); err != nil || len(b.first) == 0 && b.To == b.From {
+	if b.first, b.To, err = b.stream.gather(); err != nil || len(b.first) == 0 && b.To == b.From && !w.CommitIdle {
 		return err
 	}
 	unplaced := fromLastAck(b.From)
@@ -144,7 +147,8 @@ type stream struct {
 	err      error     // set before messages is closed
 	gathered time.Time // when the last batch ended
 	batched  int       // bytes since then
-	caughtUp bool      // a gathered message has said so
+	caughtUp bool      // a message since then has said so
+	age      Age       // of the gathered messages
 }
 
 func (s *stream) read(ctx context.Context, next func() (client.Message, error)) {
@@ -167,15 +171,16 @@ func (s *stream) gather() (changes []client.Change, cursor string, err error) {
 	size := 0
 	for msg := range s.messages {
 		changes, s.caughtUp = append(changes, msg.Changes...), s.caughtUp || msg.CaughtUp
+		s.age.note(&msg, time.Now())
 		for _, c := range msg.Changes {
 			size += OpBytes
 			for _, op := range c.Ops {
 				size += OpBytes + len(op.Record) + len(op.Old) + len(op.RecordCBOR) + len(op.OldCBOR)
 			}
 		}
-		due := len(s.messages) == 0 && (msg.CaughtUp || time.Since(s.gathered) >= s.Gap)
+		due := len(s.messages) == 0 && (s.caughtUp || time.Since(s.gathered) >= s.Gap)
 		if msg.Cursor != "" && (s.batched+size >= s.BatchBytes || due) {
-			s.gathered, s.batched = time.Now(), 0
+			s.gathered, s.batched, s.caughtUp = time.Now(), 0, false
 			return changes, msg.Cursor, nil
 		} else if size >= s.RunBytes {
 			s.batched += size

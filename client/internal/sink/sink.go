@@ -33,8 +33,10 @@ type Follower struct {
 	Limits  Limits
 	// HowToEmpty tells a person how to make the database new.
 	HowToEmpty string
-	// CaughtUp, if set, is called once for each worker of a Follow, when it has stored all that the mirror held as it connected.
-	CaughtUp func(context.Context)
+	// CommitIdle has a batch committed also if its cursor has not moved, for its [Age].
+	CommitIdle bool
+	// Arrived, if set, is called as changes arrive, ahead of their batch. It must not block.
+	Arrived func()
 }
 
 type passing struct{ error }

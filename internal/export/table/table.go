@@ -172,7 +172,7 @@ func (t *Table) Close() error {
 	if t.file == nil {
 		return nil
 	}
-	err := errors.Join(t.writer.Close(), t.syncing.Wait(), t.file.Sync())
+	err := errors.Join(t.end(), t.syncing.Wait(), t.file.Sync())
 	if err == nil {
 		err = t.files.Finish(t.file, t.inFile)
 	}
