@@ -30,12 +30,12 @@ func (g *group) checkBodies(index uint64) error {
 			return nil
 		}
 		known := g.damagedEntry.Load()
-		if known == nil || known.index != index {
-			known = &damagedEntry{index, h.now()}
-			g.damagedEntry.Store(known)
-			h.workers.Go(func() { _ = h.Transfer(g.ctx, g.id, 0) }) // There may be nobody to take it.
-		}
-		if h.now()-known.since < handOverTicks || g.storeNeedsDamaged(entries[0]) {
+		isNew := known == nil || known.index != index
+		if !isNew && h.now()-known.since < handOverTicks {
+			return nil
+		} else if isNew || g.storeNeedsDamaged(entries[0]) {
+			g.damagedEntry.Store(&damagedEntry{index, h.now()})
+			g.call(func() { g.handToHolderOf(index) })
 			return nil
 		}
 	}
@@ -46,6 +46,14 @@ func (g *group) checkBodies(index uint64) error {
 		return err
 	}
 	return nil
+}
+
+// handToHolderOf gives the lead to a voter that has an entry, if there is one. It is tried again if the follower still asks.
+func (g *group) handToHolderOf(index uint64) {
+	holds := func(node uint64) bool { return g.ableToLead(node) && g.followers()[node].Match >= index }
+	if to := g.pick(g.members.Voters, holds); to != 0 {
+		g.host.workers.Go(func() { _ = g.host.Transfer(g.ctx, g.id, to) })
+	}
 }
 
 // storeNeedsDamaged reports whether a snapshot would fail on one of an entry's bodies too.
