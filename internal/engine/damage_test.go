@@ -666,6 +666,40 @@ func TestTwoCopiesWithAFlippedByteEachAreRepairedFromTheHosts(t *testing.T) {
 	nodes[0].awaitBalance()
 }
 
+// Only the replicas have the records' first-seen times.
+func TestTwoCopiesWithDamageInDifferentReposMendEachOther(t *testing.T) {
+	nodes := newWorld(t, sized(31, 8, 1000), quiet, oneShard).grow(2)
+	for _, node := range nodes {
+		node.sound()
+	}
+	exports := nodes[0].net.Stats().Exports
+	for i, node := range nodes {
+		require.NoError(t, node.node.stopWork())
+		node.node.close = sync.OnceValue(node.node.db.Close)
+		require.NoError(t, node.node.db.Flush())
+		var packs []bulk.Ref // in the order of their repos
+		it, err := node.node.db.NewIter(nil)
+		require.NoError(t, err)
+		for ok := it.First(); ok; ok = it.Next() {
+			stream, _ := bulk.StreamOf(it.Key())
+			if r, is := bulk.RefOf(it.Key(), it.Value()); is && stream.Kind == bulk.Packs {
+				packs = append(packs, r)
+			}
+		}
+		require.NoError(t, errors.Join(it.Close(), node.node.Close()))
+		pack := packs[i*(len(packs)-1)]
+		flipInPlace(t, filepath.Join(node.cfg.Dir, "data", fmt.Sprintf("%06d-0%s", pack.File, ofPacks)), func(int) int { return int(pack.Offset) })
+	}
+	for _, node := range nodes {
+		node.start(scrubbing)
+	}
+	for _, node := range nodes {
+		node.sound()
+		node.awaitNoDamage()
+	}
+	require.Equal(t, exports, nodes[0].net.Stats().Exports, "the hosts are not asked")
+}
+
 // forbidding is a log that fails the test at a text.
 type forbidding struct {
 	t    *testing.T

@@ -17,6 +17,9 @@ import (
 // wireScrub gives the scrub its way to the shards' leaders.
 func (n *Node) wireScrub() {
 	mark := onLeader(n, "damage.mark", func(ctx context.Context, l *shard.Leader, m scrub.Mark) error {
+		if err := n.scrub.CheckMark(m); err != nil {
+			return err
+		}
 		return l.MarkDamaged(ctx, m.DID, m.Copy, m.Why)
 	})
 	n.scrub = scrub.New(n.ctx, scrub.Config{

@@ -20,8 +20,8 @@ import (
 //
 //   - If another's is sound where ours is not, the fault is this node's. It
 //     hands the lead over, discards the shard and rebuilds it from one that is whole (source.go).
-//   - If none is sound, none is whole, or there is no other, the repo is marked as damaged and
-//     repaired from its host (shard/repair.go).
+//   - If none is whole, a replica with a sound copy of the repo takes the lead, and writes that anew for all.
+//   - If none is sound, or there is no other, the repo is marked as damaged and repaired from its host (shard/repair.go).
 //
 // An owner can sign a tree that no records give. Every replica then has the same
 // wrong copy at the same revision, so that never causes a rebuild.
@@ -140,8 +140,11 @@ func (sv *Service) treat(who suspect, last bool) error {
 	} else if own.Err != nil || own.Resp.Why == "" {
 		return own.Err
 	}
-	mine, soundElsewhere, ownFault := own.Resp, false, false
+	mine, soundElsewhere, ownFault, unchecked := own.Resp, false, false, 1+len(sv.livePeers(who.Shard))
 	for _, other := range findings {
+		if other.Err == nil {
+			unchecked--
+		}
 		if f := other.Resp; other.Err == nil && f.Sound {
 			soundElsewhere, ownFault = true, ownFault || mine.BadFile || f.Copy == mine.Copy && f.Rev == mine.Rev
 		}
@@ -161,13 +164,38 @@ func (sv *Service) treat(who suspect, last bool) error {
 		return errors.New("no other replica is known to be sound")
 	case who.DID == "":
 		return nil // Stats keeps saying so.
+	case !soundElsewhere && unchecked > 0 && sv.mayAwaitPeer(who):
+		return errors.New("another replica has yet to check its copy")
 	}
-	sv.cfg.Logger.Error("no replica has a sound copy of a repo, so it will be repaired from its host", "did", who.DID, "err", mine.Why)
+	if ownFault && sv.leadFromSoundCopy(ctx, who) {
+		sv.borrowing.Store(&who)
+		defer sv.borrowing.Store(nil)
+		sv.cfg.Logger.Error("this node's copy of a repo is damaged, and will be written anew from another's", "did", who.DID, "err", mine.Why)
+	} else {
+		sv.cfg.Logger.Error("no replica has a sound copy of a repo, so it will be repaired from its host", "did", who.DID, "err", mine.Why)
+	}
 	err := sv.cfg.MarkDamaged(ctx, who.Shard, Mark{who.DID, mine.Why, mine.Copy})
 	if err == nil {
 		sv.marked.Add(1)
 	}
 	return err
+}
+
+// mayAwaitPeer bounds the wait for a replica that is catching up, since it may need the repair for that.
+func (sv *Service) mayAwaitPeer(who suspect) bool {
+	const patience = 15 * time.Second
+	now := time.Now()
+	maps.DeleteFunc(sv.awaiting, func(_ suspect, since time.Time) bool { return now.Sub(since) > treatmentLimit })
+	sv.awaiting[who] = cmp.Or(sv.awaiting[who], now)
+	return now.Sub(sv.awaiting[who]) < patience
+}
+
+// CheckMark refuses this node's own mark, if the lead has come back before a sound replica could take it.
+func (sv *Service) CheckMark(m Mark) error {
+	if who := sv.borrowing.Load(); who != nil && who.DID == m.DID {
+		return errors.New("the lead has left the replica that has a sound copy")
+	}
+	return nil
 }
 
 func (sv *Service) rebuild(ctx context.Context, s int, why string) error {

@@ -58,16 +58,18 @@ type Service struct {
 	cfg       Config
 	ctx       context.Context
 	wg        sync.WaitGroup
+	borrowing atomic.Pointer[suspect] // the repo that a sound leader is being asked to write anew
 	examined  *rpc.NodeMethod[suspect, finding]
 	readWhole *rpc.NodeMethod[int, bool]
 	digests   *rpc.NodeMethod[digestsRequest, []int]
 	rows      *rpc.NodeMethod[rowsRequest, rowsRun]
 
-	turn     chan none       // is held by ReadWhole
-	readings sync.Map        // shard -> reading
-	hurry    sync.Map        // shard -> none: begin a new check of the roots
-	hurrying map[int]bool    // the running check was begun that way; belongs to checkRoots
-	rebuilt  map[int]rebuild // belongs to treatReports
+	turn     chan none             // is held by ReadWhole
+	readings sync.Map              // shard -> reading
+	hurry    sync.Map              // shard -> none: begin a new check of the roots
+	hurrying map[int]bool          // the running check was begun that way; belongs to checkRoots
+	rebuilt  map[int]rebuild       // belongs to treatReports
+	awaiting map[suspect]time.Time // likewise: since when a peer's word is awaited
 
 	badFile syncx.Signal // wakes healMembership
 	probing atomic.Bool  // while probeFiles has shards to read
@@ -77,7 +79,7 @@ type Service struct {
 
 // New must be called before the cluster starts. The service lasts as long as ctx.
 func New(ctx context.Context, cfg Config) *Service {
-	sv := &Service{cfg: cfg, ctx: ctx, turn: make(chan none, 1), badFile: syncx.NewSignal(), hurrying: map[int]bool{}, rebuilt: map[int]rebuild{}}
+	sv := &Service{cfg: cfg, ctx: ctx, turn: make(chan none, 1), badFile: syncx.NewSignal(), hurrying: map[int]bool{}, rebuilt: map[int]rebuild{}, awaiting: map[suspect]time.Time{}}
 	sv.examined = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.examine", sv.examine)
 	sv.readWhole = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.read", sv.readsWhole)
 	sv.digests = rpc.RegisterNode(cfg.Cluster.Calls(), "damage.digests", sv.checkDigests)

@@ -145,6 +145,17 @@ func (sv *Service) findSource(ctx context.Context, s int) error {
 	return err
 }
 
+// leadFromSoundCopy reports whether a replica with a sound copy of a repo leads now. Its host could not give back the first-seen times.
+func (sv *Service) leadFromSoundCopy(ctx context.Context, who suspect) bool {
+	replicas, group, others := sv.cfg.Cluster.Replicas(), uint16(who.Shard), sv.livePeers(who.Shard)
+	for i, result := range sv.examined.CallEach(ctx, others, func(rpc.NodeID) suspect { return who }) {
+		if to := uint64(others[i]); result.Err == nil && result.Resp.Sound && (replicas.Leader(group) == to || replicas.Transfer(ctx, group, to) == nil) {
+			return true
+		}
+	}
+	return false
+}
+
 // withdrawReports runs until the node stops. It ends the report of a shard's unreadable rows once all can be
 // read: they may have been replaced or cut out, or the disk may have failed only for a while.
 func (sv *Service) withdrawReports() {

@@ -25,7 +25,7 @@ func (r *repo) checkInboxCount() {
 
 // MarkDamaged takes a repo's copy out of use until it is repaired from its host.
 func (l *Leader) MarkDamaged(ctx context.Context, did string, copyID uint64, why string) error {
-	l.jobs.Reprieve(l.ctx, did) // If it can, the repo has another copy.
+	l.jobs.Reprieve(l.ctx, did, copyID) // If it can, the repo has another copy.
 	return l.each(ctx, []string{did}, func(_ int, r *repo) {
 		if r.Copy == copyID {
 			r.FoundDamaged(why)
@@ -48,7 +48,7 @@ func (l *Leader) reprieveDamaged() error {
 			} else if err := l.giveWayAs(l.ctx, sched.Upkeep); err != nil {
 				return err
 			}
-			l.jobs.Reprieve(l.ctx, after)
+			l.jobs.Reprieve(l.ctx, after, 0)
 		}
 	}
 }

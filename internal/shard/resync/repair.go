@@ -42,7 +42,7 @@ func (j *Job) repair(x *verify.Export, head verify.Commit, state *actor.State) e
 	err := j.goBack(x, head, state)
 	switch stuck, _ := irreparable(err); {
 	case !stuck:
-	case j.shard.Reprieve(j.ctx, j.did):
+	case j.shard.Reprieve(j.ctx, j.did, 0):
 		return nil
 	case state.Forced && head.Rev > state.Rev:
 		return j.land(x, head)

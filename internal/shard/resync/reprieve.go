@@ -15,7 +15,8 @@ import (
 // Reprieve mends a copy without its host, if it gives its root after all: its disk had only failed for a while,
 // or an earlier release misread a record. It reports whether it has.
 // The copy is written anew, as a backup may have saved the old one with holes, and a later one would not send that again.
-func (s *Shard) Reprieve(ctx context.Context, did string) bool {
+// reported, unless zero, is a copy that another replica cannot read, and that is written anew for its sake.
+func (s *Shard) Reprieve(ctx context.Context, did string, reported uint64) bool {
 	state, err := s.View.State(did)
 	if err != nil || !state.Loaded() || store.CheckCommit(did, &state) != nil {
 		return false
@@ -36,7 +37,7 @@ func (s *Shard) Reprieve(ctx context.Context, did string) bool {
 		return nil
 	}
 	var tree verify.RootBuilder
-	if walk(func(e atp.Entry) error { return tree.AddEntry(e) }) != nil || tree.Root() != state.Root || !state.Damaged && !misread {
+	if walk(func(e atp.Entry) error { return tree.AddEntry(e) }) != nil || tree.Root() != state.Root || !state.Damaged && !misread && state.Copy != reported {
 		return false
 	}
 	return s.RunBulk(ctx, change.Bulk{
