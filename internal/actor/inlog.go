@@ -10,7 +10,7 @@ type InLog struct {
 	Last uint64
 	// Hidden is the position since which its entries have said that it is not active, or 0.
 	Hidden uint64
-	// Reason is the status that the log last gave it, or empty if it is shown.
+	// Reason is the status that the log last gave it, or empty if it is shown. After a purge it lasts until the next load.
 	Reason string
 	// Forgotten is set from when the account is deleted or removed before its first load, until that load.
 	Forgotten bool

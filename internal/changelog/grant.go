@@ -23,7 +23,7 @@ func (r *reader) takeGrant(e *Entry) error {
 		for _, load := range loads {
 			work := entryWork
 			if r.Filter.wantsRepo(load.DID) {
-				if err := r.scan(load, e.At); err != nil || r.Page.Path != "" {
+				if err := r.scan(load, e); err != nil || r.Page.Path != "" {
 					return err
 				}
 				work = repoWork
@@ -45,7 +45,8 @@ func (r *reader) takeGrant(e *Entry) error {
 }
 
 // scan sends a granted repo, unless the consumer has it as it is.
-func (r *reader) scan(load store.Load, at uint64) error {
+func (r *reader) scan(load store.Load, grant *Entry) error {
+	at := grant.At
 	p, err := r.pastOf(load, at)
 	if err != nil {
 		return err
@@ -61,6 +62,8 @@ func (r *reader) scan(load store.Load, at uint64) error {
 		return r.giveAgain(p, load.Number, at, had || load.Number <= r.Next.StaleLoads)
 	case stale == 0 && r.Next.MayHoldMore == 0 && p.place.Load != load.Number && !p.lost:
 		return nil // It was purged and loaded again, so this number has no further entries.
+	case (stale != 0 || r.replacesAll()) && !p.bare && load.Number < p.place.Load && p.place.Load <= grant.loads:
+		return nil // Its copy replaces it at a later turn, since a recovery lasts until all of a grant's loads have had one.
 	case stale == 0 && r.resumed() && !r.replacesAll():
 		return r.giveAgain(p, load.Number, at, had || load.Number <= r.Next.StaleLoads)
 	}

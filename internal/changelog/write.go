@@ -104,7 +104,8 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 	if e.At = Tick(log, u.Now); e.form == formLoad {
 		e.newSince = newSince(p.Rev, repo, log)
 	}
-	if p.Since == 0 && (p.Kind == app.Commit || p.Kind == app.Snapshot) {
+	isLoad := p.Since == 0 && (p.Kind == app.Commit || p.Kind == app.Snapshot)
+	if isLoad {
 		if log.Loads++; repo.Load == 0 && repo.Hidden == 0 {
 			log.Named = e.At
 		}
@@ -134,7 +135,12 @@ func (d *Draft) Append(u Update, repo *actor.InLog) {
 			w.PutLoad(store.Load{Number: repo.Load, DID: p.DID}) // A repo of format 1 has had none.
 		}
 	}
-	if repo.Last, repo.Hidden, repo.Reason = e.At, cmp.Or(repo.Hidden, e.At), p.Status; p.Active {
+	switch repo.Last = e.At; {
+	case !p.Active:
+		repo.Hidden, repo.Reason = cmp.Or(repo.Hidden, e.At), p.Status
+	case p.Since == 0 && !isLoad: // Only its load tells consumers that a purged account is back.
+		repo.Hidden = 0
+	default:
 		repo.Hidden, repo.Reason = 0, ""
 	}
 }
