@@ -18,6 +18,25 @@ import (
 	tapjudge "github.com/larkfeed/atmirror/sim/channel"
 )
 
+// loseSecondNode gives up the shards of a node that had their only copies.
+func (s *simulated) loseSecondNode() client.Lost {
+	require.NoError(s.t, s.nodes[1].Kill())
+	var report struct {
+		FromHosts []int `json:"from_hosts"`
+	}
+	s.await("the recovery", func() error {
+		_, refusal := s.call(s.nodes[0], http.MethodPost, "/v1/cluster/recover", "{}")
+		_, node, _ := strings.Cut(refusal, "name them as lost: ")
+		node, _, _ = strings.Cut(node, `"`)
+		code, reply := s.call(s.nodes[0], http.MethodPost, "/v1/cluster/recover", `{"lost":["`+node+`"],"no_backup":true,"exclusions":{},"confirmed":true}`)
+		if code != http.StatusOK {
+			return fmt.Errorf("%d %s", code, reply)
+		}
+		return json.Unmarshal([]byte(reply), &report)
+	})
+	return client.Lost{Shards: report.FromHosts, Of: 8}
+}
+
 func TestALostShardCostsTheSinkThatShardAloneAndTapItsTables(t *testing.T) {
 	t.Parallel()
 	tap := newTapApp(t, 2, "--replicas", "1")
@@ -35,21 +54,7 @@ func TestALostShardCostsTheSinkThatShardAloneAndTapItsTables(t *testing.T) {
 		versions[i] = s.rowVersions(s.net.Repo(i))
 	}
 
-	require.NoError(t, s.nodes[1].Kill())
-	var report struct {
-		FromHosts []int `json:"from_hosts"`
-	}
-	s.await("the recovery", func() error {
-		_, refusal := s.call(left, http.MethodPost, "/v1/cluster/recover", "{}")
-		_, node, _ := strings.Cut(refusal, "name them as lost: ")
-		node, _, _ = strings.Cut(node, `"`)
-		code, reply := s.call(left, http.MethodPost, "/v1/cluster/recover", `{"lost":["`+node+`"],"no_backup":true,"exclusions":{},"confirmed":true}`)
-		if code != http.StatusOK {
-			return fmt.Errorf("%d %s", code, reply)
-		}
-		return json.Unmarshal([]byte(reply), &report)
-	})
-	lost := client.Lost{Shards: report.FromHosts, Of: 8}
+	lost := s.loseSecondNode()
 	require.Len(t, lost.Shards, 4)
 	for i := sample; i < 2*sample; i++ {
 		require.NoError(t, s.net.Inject(sim.Fault{Kind: "empty-commit", Repo: fmt.Sprint(i)}))
@@ -76,4 +81,15 @@ func TestALostShardCostsTheSinkThatShardAloneAndTapItsTables(t *testing.T) {
 		}
 	}
 	s.await("Tap's client to match the network", func() error { tap.catchUp(); return tap.judge.Converged() })
+}
+
+// Each worker has one shard, so some are refused and others are not.
+func TestANewSinkLoadsAMirrorOfWhichSomeShardsWereRecovered(t *testing.T) {
+	t.Parallel()
+	s := &sunk{startSimulated(t, sim.Config{Seed: 7, Repos: sim.ReposConfig{Count: 40, MaxRecords: 20}}, 2, "--replicas", "1"), testenv.StartPostgres(t)}
+	s.awaitLoad()
+	require.Len(t, s.loseSecondNode().Shards, 4)
+	s.nodes = s.nodes[:1]
+	s.awaitLoad()
+	testenv.Start(t, s.sinkCommand("--workers", "8")).Await(t, s.compare)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/larkfeed/atmirror/client"
 )
@@ -22,10 +23,18 @@ type Rewind struct {
 // a refusal which the database can get over, by deleting all accounts or some.
 func (f *Follower) PlanRewind(err error, cursors []string, canDeleteAll, canDeleteSome bool) *Rewind {
 	refusal, refused := errors.AsType[*client.Refusal](err)
-	if !refused {
+	if !refused || refusal.Name != "Restored" {
 		return nil
 	}
-	if lost := refusal.Lost; lost != nil && canDeleteSome && f.Feed.Replace && !slices.ContainsFunc(cursors, fromLastAck) {
+	// A mirror that has lost writes refuses a worker without a cursor, be the data from that mirror or not. So nothing is deleted for that.
+	if slices.ContainsFunc(cursors, fromLastAck) {
+		r := &Rewind{Done: passing{errors.New("the mirror has been restored or has lost writes, so it is told which parts this database lacks")}}
+		for _, cursor := range cursors {
+			r.Cursors = append(r.Cursors, fromNothing(cursor))
+		}
+		return r
+	}
+	if lost := refusal.Lost; lost != nil && canDeleteSome && f.Feed.Replace {
 		r := &Rewind{Lost: lost, Done: passing{fmt.Errorf("the mirror has lost writes in shards %v, so their accounts were deleted, and will be loaded again", lost.Shards)}}
 		for worker, cursor := range cursors {
 			own := slices.DeleteFunc(slices.Clone(lost.Shards), func(shard int) bool { return shard%len(cursors) != worker })
@@ -33,14 +42,20 @@ func (f *Follower) PlanRewind(err error, cursors []string, canDeleteAll, canDele
 		}
 		return r
 	}
-	written := slices.ContainsFunc(cursors, func(c string) bool { return c != "" && c != client.EmptyCursor })
-	unplaced := slices.Contains(cursors, "")
-	// Any restored mirror refuses a worker that has no cursor, also one that the data is not from.
-	if refusal.Name != "Restored" || written && (!canDeleteAll || !f.Feed.Replace || unplaced) || !written && !unplaced {
+	if written := slices.ContainsFunc(cursors, func(c string) bool { return c != client.EmptyCursor }); !written || !canDeleteAll || !f.Feed.Replace {
 		return nil
 	}
 	return &Rewind{
-		Cursors: slices.Repeat([]string{client.EmptyCursor}, len(cursors)), All: written,
+		Cursors: slices.Repeat([]string{client.EmptyCursor}, len(cursors)), All: true,
 		Done: passing{errors.New("the mirror was restored or has lost writes, and cannot say what this database holds, so it is loaded from nothing")},
 	}
+}
+
+// fromNothing has a cursor say that the database holds nothing of the shards in which it has no place.
+func fromNothing(cursor string) string {
+	if !fromLastAck(cursor) {
+		return cursor
+	}
+	pieces := slices.DeleteFunc(strings.Split(cursor, ","), func(piece string) bool { return piece == "" || piece == client.EmptyCursor })
+	return strings.Join(append(pieces, client.EmptyCursor), ",")
 }

@@ -10,7 +10,11 @@ import (
 
 func TestTheRefusalOfAWorkerWithoutACursorEmptiesNothing(t *testing.T) {
 	f, refusal := &Follower{Feed: client.Feed{Replace: true}}, &client.Refusal{Name: "Restored"}
-	require.Nil(t, f.PlanRewind(refusal, []string{"saved", ""}, true, true))
+	for _, refusal.Lost = range []*client.Lost{{Shards: []int{0}, Of: 4}, nil} {
+		plan := f.PlanRewind(refusal, []string{"saved", "", ",saved", ",empty"}, true, true)
+		require.NotNil(t, plan)
+		require.Equal(t, Rewind{Cursors: []string{"saved", "empty", "saved,empty", "empty"}, Done: plan.Done}, *plan)
+	}
 	require.True(t, f.PlanRewind(refusal, []string{"saved", "saved"}, true, true).All)
 }
 
