@@ -44,6 +44,7 @@ func TestSessionsOnClickHouse(t *testing.T) {
 		"nothing_passes_an_unpublished_batch":  (*fixture).failedOverlap,
 		"lost_shards_are_forgotten":            (*fixture).lostShards,
 		"a_row_that_goes_is_the_row_that_came": (*fixture).datedView,
+		"so_it_is_if_the_feed_has_a_new_form":  (*fixture).otherForms,
 		"a_failing_view_is_made_again":         (*fixture).remadeView,
 		"a_forgotten_account_leaves_no_text":   (*fixture).forgottenText,
 		"a_views_table_is_found_as_in_26_3":    (*fixture).oddTarget,

@@ -71,21 +71,24 @@ func (s *session) sendToViews(ctx context.Context, b batch) error {
 // readsDates matches a view's query if it may use rev or arrived_at.
 var readsDates = regexp.MustCompile(`(?i)\b(rev|arrived_at|columns)\b|\*`)
 
-// changes is the query for a step's rows of the table changes. The feed does not say when a record that goes had come.
-// If the views ask, that is looked up, so that the row with the sign -1 cancels the one with 1.
+// changes is the query for a step's rows of the table changes. A row with the sign -1 must cancel the one with 1, so it is
+// looked up wherever the feed's may differ from that. The feed does not say when a record had come, which matters if the views are dated.
+// And a release may give as JSON what another gave as CBOR, or the reverse. To find those rows reads only the column cbor, which is nearly empty.
 func (b batch) changes(step uint32, dated bool) string {
+	const key = `collection, did, rkey`
+	going := fmt.Sprintf(`SELECT %s %s AND sign = -1`, key, b.records(step))
 	if !dated {
-		return `SELECT ` + recordColumns + `, sign ` + b.records(step)
+		going += fmt.Sprintf(` AND (record = '' OR (%[1]s) IN (
+			SELECT %[1]s FROM atmirror_records PREWHERE cbor != '' WHERE (%[1]s) IN (%[2]s) UNION ALL SELECT %[1]s %[3]s AND cbor != ''))`, key, going, b.rows())
 	}
-	return fmt.Sprintf(`SELECT did, collection, rkey, cid, record, cbor, if(sign = -1 AND found, came.1, rev), if(sign = -1 AND found, came.2, arrived_at), sign
-		FROM (SELECT * %[1]s) AS sent LEFT JOIN (
-			SELECT did, collection, rkey, true AS found, argMax((rev, arrived_at), version) AS came FROM (
-				SELECT did, collection, rkey, rev, arrived_at, version FROM atmirror_records
-				WHERE (collection, did, rkey) IN (SELECT collection, did, rkey %[1]s AND sign = -1) AND version < %[2]d
+	return fmt.Sprintf(`SELECT did, collection, rkey, untuple(if(sign = -1 AND held, came, (%[2]s))), sign
+		FROM (SELECT * %[3]s) AS sent LEFT JOIN (
+			SELECT %[1]s, NOT argMax(deleted, version) AS held, argMax((%[2]s), version) AS came FROM (
+				SELECT %[1]s, %[2]s, deleted, version FROM atmirror_records PREWHERE (%[1]s) IN (%[4]s) AND version < %[5]d
 				UNION ALL
-				SELECT did, collection, rkey, rev, arrived_at, %[3]s AS version %[4]s AND sign = 1 AND step < %[5]d)
-			GROUP BY did, collection, rkey) AS earlier USING (did, collection, rkey)`,
-		b.records(step), firstVersion(b.Commit), b.version(), b.rows(), step)
+				SELECT %[1]s, %[2]s, sign = -1 AS deleted, %[6]s AS version %[7]s AND sign != 0 AND step < %[8]d AND (%[1]s) IN (%[4]s))
+			GROUP BY %[1]s) AS earlier USING (%[1]s)`,
+		key, `cid, record, cbor, rev, arrived_at`, b.records(step), going, firstVersion(b.Commit), b.version(), b.rows(), step)
 }
 
 func (s *session) commitSending(ctx context.Context, b batch) error {

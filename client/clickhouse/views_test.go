@@ -145,6 +145,34 @@ func (f *fixture) datedView() {
 	f.holds("w:1 x:1")
 }
 
+// A record comes in one form and goes in another, as across an upgrade: in a later batch, a later step, or after it has been replaced.
+func (f *fixture) otherForms() {
+	f.sql(`ALTER TABLE atmirror_records MODIFY SETTING max_bytes_to_merge_at_max_space_in_pool = 1;
+		CREATE MATERIALIZED VIEW forms ENGINE = SummingMergeTree ORDER BY (record, cbor) AS SELECT record, cbor, sum(sign) AS n FROM changes GROUP BY ALL`)
+	asJSON := func(kind, did string, ops ...string) []client.Change {
+		return []client.Change{change(kind, did, ops...)}
+	}
+	asCBOR := func(kind, did string, ops ...string) []client.Change {
+		c := change(kind, did, ops...)
+		for i := range c.Ops {
+			op := &c.Ops[i]
+			op.Record, op.Old, op.RecordCBOR, op.OldCBOR = nil, nil, op.Record, op.Old
+		}
+		return []client.Change{c}
+	}
+	s := f.begun()
+	for i, runs := range [][][]client.Change{
+		{asCBOR("snapshot", "a", "1 - u", "2 - v", "3 - w"), asJSON("snapshot", "b", "1 - x"), asCBOR("snapshot", "c", "1 - y")},
+		{asJSON("commit", "a", "1 u -", "2 v z"), asCBOR("commit", "b", "1 x -"), asJSON("replace", "c", "1 - y")},
+		{asCBOR("commit", "b", "2 - t"), asJSON("commit", "b", "2 t -"), asJSON("commit", "c", "1 y -")},
+	} {
+		require.NoError(f, f.write(s, fmt.Sprint(i), runs...))
+		require.Equal(f, f.sql(`SELECT record, cbor, count() FROM records GROUP BY ALL ORDER BY ALL`),
+			f.sql(`SELECT record, cbor, sum(n) AS total FROM forms GROUP BY ALL HAVING total != 0 ORDER BY ALL`), "batch %d", i)
+	}
+	f.holds(":1 z:1")
+}
+
 // The embedded server's own database shows no UUIDs, although its views' tables are named after them.
 func (f *fixture) viewInTheDefaultDatabase() {
 	f.database = "default"
