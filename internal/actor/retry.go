@@ -79,6 +79,9 @@ func (r *Repo) RetryIfCheap(w World, bytes int64) {
 	}
 }
 
+// RetrySoon caps a wait that an earlier release has set.
+func (r *Repo) RetrySoon(w World) { r.retryBy(w.Now.Add(RetryCap)) }
+
 func (r *Repo) retryBy(t Time) { r.FetchAt, r.RestUntil = min(r.FetchAt, t), min(r.RestUntil, t) }
 
 func (r *Repo) fruitless(w World, err error, patience time.Duration) {

@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/shard/change"
+	"github.com/larkfeed/atmirror/internal/shard/entry"
 )
 
 // commit applies a commit that the actor has accepted.
@@ -120,6 +121,20 @@ func (r *repo) publish(p *change.Prepared, update func(*change.Prepared, actor.W
 	// stand in for.
 	if p.HasParts() || p.Seals() {
 		r.barrier = r.last
+	} else if p.HasRuns() {
+		r.barrier = r.paceRuns(p)
 	}
 	return nil
+}
+
+// paceRuns returns the barrier after a change that has runs. No change reads those, so it only bounds
+// the repo's bytes in the log: a small commit can delete large records, and its runs have them.
+func (r *repo) paceRuns(p *change.Prepared) *entry.Ticket {
+	const unapplied = change.AheadBytes / entry.PartBytes
+	if p.SentAhead() {
+		return r.last
+	} else if len(r.tickets) >= unapplied {
+		return r.tickets[len(r.tickets)-unapplied]
+	}
+	return r.barrier
 }

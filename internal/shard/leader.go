@@ -27,6 +27,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // Leader runs one shard for as long as one Lead lasts.
@@ -48,6 +49,8 @@ type Leader struct {
 	jobs    *resync.Shard
 	logger  *slog.Logger
 	clock   shardClock
+	// firstFormat is the header's as the lead began.
+	firstFormat int
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -94,6 +97,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 		return nil, err
 	}
 	isNew := header.Format == 0
+	l.firstFormat = header.Format
 	if isNew {
 		header.Collections = env.Collections
 	}
@@ -146,7 +150,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	l.folds = make(chan foldRequest, 1024)
 	l.timers.wake = syncx.NewSignal()
 	for i, src := range env.Sources {
-		l.streams = append(l.streams, l.newStream(i, src, header.StreamedTo))
+		l.streams = append(l.streams, l.newStream(i, src, &header))
 	}
 	// It fails only once the lead is over, which Run then finds.
 	_, _ = l.log.Submit(func(e *entry.Entry) { l.consumers.Start(e.Changes(), format1) })
@@ -214,6 +218,9 @@ func (l *Leader) start() error {
 	close(l.placed)
 	l.spawn(l.fireTimers)
 	l.spawn(l.recallBehind)
+	if l.firstFormat < version.Seventh {
+		l.spawn(l.migrator().RetryFrozen)
+	}
 	if l.Chosen() {
 		l.spawn(l.search.Narrow)
 	} else {

@@ -94,7 +94,7 @@ func (r *repo) wake(w actor.World) {
 		}
 		m := r.noteMiss(func(m *miss) {
 			if m.since == 0 {
-				m.since = due.Add(-actor.ReorderGrace)
+				m.since = max(due.Add(-actor.ReorderGrace), r.l.clock.start) // A leader whose clock is fast makes all timers overdue.
 			}
 		})
 		w.StreamBehind = r.l.streamsMayBring(m, r.Host, max(r.Hint, r.Seen), streamPatience) ||
@@ -153,16 +153,20 @@ func (l *Leader) streamsMayBring(m miss, host string, newest atp.Rev, patience t
 	carriers := l.env.carriers(host) | m.passedBy
 	for i, s := range l.streams {
 		v, until := views[i], m.since.Add(patience)
+		spareUntil := max(v.taken, l.clock.start).Add(sparePatience - v.late)
 		carries, backlog := carriers&s.bit != 0, v.behind || v.busy && v.taken < m.since
 		switch {
 		case passed&s.bit != 0, m.passedBy != 0 && !carries:
 			continue
-		case passed&carriers != 0, passed&relays != 0 && !carries && !backlog:
-			until = max(v.taken, l.clock.start).Add(sparePatience - v.late)
+		case passed&carriers != 0:
+			until = spareUntil
 		case backlog && (carries || passed&relays == 0):
 			until = max(until, s.movedAt.Load().Add(sparePatience))
-		case !backlog && v.taken < m.since: // It is away. One that stays connected, and does not resume, has lost its window.
+		case backlog:
+		case v.taken < m.since: // It is away. One that stays connected, and does not resume, has lost its window.
 			until = min(min(made, v.leftAt).Add(patience), v.awayAt.Add(sparePatience))
+		case passed&relays != 0 && !carries: // It is late, and brings other hosts.
+			until = spareUntil
 		}
 		if now < until {
 			return true

@@ -34,7 +34,7 @@ type missRig struct {
 func newMissRig(relays ...*fakeRelay) missRig {
 	l := &Leader{env: new(Env), clock: startClock(time.Now(), store.Header{})}
 	for i, relay := range relays {
-		s := l.newStream(i, Source{Origin: string(rune('a' + i))}, 0)
+		s := l.newStream(i, Source{Origin: string(rune('a' + i))}, new(store.Header))
 		s.sub.Store(new(Tail(relay)))
 		s.idle.Store(true)
 		l.streams = append(l.streams, s)
@@ -84,27 +84,28 @@ func TestHowLongStreamsAreAwaited(t *testing.T) {
 		passedBy sourceSet
 		want     time.Duration
 	}{
-		"a timely stream":                       {relays: []fakeRelay{{hosts: both}}, want: grace},
-		"a fast clock":                          {relays: []fakeRelay{{hosts: both}}, clock: time.Hour, want: grace},
-		"a stream that has just fallen quiet":   {relays: []fakeRelay{{}}, want: quietAfter - 2*time.Second},
-		"a late stream":                         {relays: []fakeRelay{{hosts: both, late: 2 * time.Minute}}, want: 2*time.Minute + grace},
-		"a late stream, and a slow clock":       {relays: []fakeRelay{{hosts: both, late: 2 * time.Minute}}, clock: -time.Hour, want: 2*time.Minute + grace},
-		"a late stream, and counters":           {relays: []fakeRelay{{hosts: both, late: 2 * time.Minute}}, counter: true, want: 2*time.Minute + grace},
-		"a stream that is too late":             {relays: []fakeRelay{{hosts: both, late: time.Hour}}, want: streamPatience + grace},
-		"a trickle from a slow clock":           {relays: []fakeRelay{{hosts: []string{"y"}, late: time.Hour}}, want: grace},
-		"a backlog":                             {relays: []fakeRelay{{hosts: both, behind: true}}, want: endless},
-		"a backlog of the host's part":          {relays: []fakeRelay{{hosts: x, behind: true}, {hosts: y}}, want: endless},
-		"a backlog of another part":             {relays: []fakeRelay{{hosts: x}, {hosts: y, behind: true}}, want: sparePatience - 2*time.Second},
-		"a backlog of a spare":                  {relays: []fakeRelay{{hosts: both}, {hosts: both, behind: true}}, want: sparePatience - 2*time.Second},
-		"the host's part is late":               {relays: []fakeRelay{{hosts: x, late: 3 * time.Minute}, {hosts: y}}, want: 3*time.Minute + grace},
-		"a spare is late":                       {relays: []fakeRelay{{hosts: both}, {hosts: both, late: 17 * time.Minute}}, want: grace},
-		"the relay is away":                     {relays: []fakeRelay{{hosts: both, away: true}}, want: streamPatience - 2*time.Second},
-		"the relay does not resume":             {relays: []fakeRelay{{hosts: both, mute: true}}, want: grace},
-		"the host's part is away":               {relays: []fakeRelay{{hosts: x, away: true}, {hosts: y}}, want: streamPatience - 2*time.Second},
-		"a spare is away":                       {relays: []fakeRelay{{hosts: both}, {hosts: both, away: true}}, want: sparePatience - 2*time.Second},
-		"the backlog itself has shown a gap":    {relays: []fakeRelay{{hosts: both, behind: true}}, passedBy: 1, want: grace},
-		"a gap beside another part that's away": {relays: []fakeRelay{{hosts: x}, {hosts: y, away: true}}, passedBy: 1, want: grace},
-		"a gap that a spare may fill":           {relays: []fakeRelay{{hosts: both}, {hosts: both, late: 20 * time.Second}}, passedBy: 1, want: 20*time.Second + grace},
+		"a timely stream":                           {relays: []fakeRelay{{hosts: both}}, want: grace},
+		"a fast clock":                              {relays: []fakeRelay{{hosts: both}}, clock: time.Hour, want: grace},
+		"a stream that has just fallen quiet":       {relays: []fakeRelay{{}}, want: quietAfter - 2*time.Second},
+		"a late stream":                             {relays: []fakeRelay{{hosts: both, late: 2 * time.Minute}}, want: 2*time.Minute + grace},
+		"a late stream, and a slow clock":           {relays: []fakeRelay{{hosts: both, late: 2 * time.Minute}}, clock: -time.Hour, want: 2*time.Minute + grace},
+		"a late stream, and counters":               {relays: []fakeRelay{{hosts: both, late: 2 * time.Minute}}, counter: true, want: 2*time.Minute + grace},
+		"a stream that is too late":                 {relays: []fakeRelay{{hosts: both, late: time.Hour}}, want: streamPatience + grace},
+		"a trickle from a slow clock":               {relays: []fakeRelay{{hosts: []string{"y"}, late: time.Hour}}, want: grace},
+		"a backlog":                                 {relays: []fakeRelay{{hosts: both, behind: true}}, want: endless},
+		"a backlog of the host's part":              {relays: []fakeRelay{{hosts: x, behind: true}, {hosts: y}}, want: endless},
+		"a backlog of another part":                 {relays: []fakeRelay{{hosts: x}, {hosts: y, behind: true}}, want: sparePatience - 2*time.Second},
+		"a backlog of a spare":                      {relays: []fakeRelay{{hosts: both}, {hosts: both, behind: true}}, want: sparePatience - 2*time.Second},
+		"the host's part is late":                   {relays: []fakeRelay{{hosts: x, late: 3 * time.Minute}, {hosts: y}}, want: 3*time.Minute + grace},
+		"a spare is late":                           {relays: []fakeRelay{{hosts: both}, {hosts: both, late: 17 * time.Minute}}, want: grace},
+		"the relay is away":                         {relays: []fakeRelay{{hosts: both, away: true}}, want: streamPatience - 2*time.Second},
+		"the relay does not resume":                 {relays: []fakeRelay{{hosts: both, mute: true}}, want: grace},
+		"the host's part is away":                   {relays: []fakeRelay{{hosts: x, away: true}, {hosts: y}}, want: streamPatience - 2*time.Second},
+		"a part is away, and none has had the host": {relays: []fakeRelay{{hosts: []string{"z", "z2"}, away: true}, {hosts: y}}, want: streamPatience - 2*time.Second},
+		"a spare is away":                           {relays: []fakeRelay{{hosts: both}, {hosts: both, away: true}}, want: sparePatience - 2*time.Second},
+		"the backlog itself has shown a gap":        {relays: []fakeRelay{{hosts: both, behind: true}}, passedBy: 1, want: grace},
+		"a gap beside another part that's away":     {relays: []fakeRelay{{hosts: x}, {hosts: y, away: true}}, passedBy: 1, want: grace},
+		"a gap that a spare may fill":               {relays: []fakeRelay{{hosts: both}, {hosts: both, late: 20 * time.Second}}, passedBy: 1, want: 20*time.Second + grace},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -33,7 +33,7 @@ type place struct {
 	flow
 	// A stream that was not read has not been quiet, so it does not count as that before resumesBy.
 	resumesBy actor.Time
-	// leftAt is taken or, until there is one, where the last leader's streams were.
+	// leftAt is taken or, until there is one, the start of the lead.
 	leftAt actor.Time
 }
 

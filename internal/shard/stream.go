@@ -50,11 +50,14 @@ type stream struct {
 	place   place         // of the last that is
 }
 
-func (l *Leader) newStream(index int, src Source, streamedTo actor.Time) *stream {
-	return &stream{
+func (l *Leader) newStream(index int, src Source, h *store.Header) *stream {
+	s := &stream{
 		l: l, source: src, bit: 1 << (index % 64), lateness: syncx.LoadOrNew[lateness](&l.env.lateness, src.Origin),
-		place: place{leftAt: min(l.momentOf(streamedTo.Std()), l.clock.start)},
 	}
+	if h.Cursors[src.Origin] > 1 { // Otherwise it has never brought a frame.
+		s.place.leftAt = l.clock.start
+	}
+	return s
 }
 
 // frameBatch is frames that the cursor passes together.

@@ -139,7 +139,7 @@ func (p *Prepared) appendItem(out *apps.Output, item []byte) error {
 // writeAhead moves an app's items so far into its run.
 func (p *Prepared) writeAhead(out *apps.Output) error {
 	if out.Run == 0 {
-		out.Run = p.NewID()
+		out.Run = p.NewRun()
 	}
 	out.Length += uint64(len(out.Items.Bytes))
 	p.Writes.PutRunPart(out.Run, out.Length, out.Items.Bytes)
@@ -173,7 +173,10 @@ func (p *Prepared) LogChange(change app.Change, ops Ops) (err error) {
 }
 
 // NewRun is part of [changelog.Ahead].
-func (p *Prepared) NewRun() uint64 { return p.NewID() }
+func (p *Prepared) NewRun() uint64 {
+	p.runs++
+	return p.NewID()
+}
 
 // WriteAhead is part of [changelog.Ahead].
 func (p *Prepared) WriteAhead(fn func(*store.Writes)) error {

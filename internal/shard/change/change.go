@@ -68,6 +68,7 @@ type Prepared struct {
 	misledBy string
 
 	ids    []uint64
+	runs   int           // so many of ids name runs
 	marked int           // so many of ids have an intent row
 	ahead  *entry.Ticket // of the last write ahead
 	unseen int           // bytes written ahead since the last wait for the log
@@ -102,8 +103,11 @@ func (p *Prepared) Rows() []atp.Op { return p.rows }
 // SentAhead reports whether a part of the change is in the log already.
 func (p *Prepared) SentAhead() bool { return p.marked > 0 }
 
-// HasParts reports whether the change has packs, stages or runs.
-func (p *Prepared) HasParts() bool { return len(p.ids) > 0 }
+// HasParts reports whether the change has packs or stages.
+func (p *Prepared) HasParts() bool { return len(p.ids) > p.runs }
+
+// HasRuns reports whether it has too much for one row of a log.
+func (p *Prepared) HasRuns() bool { return p.runs > 0 }
 
 // Admit waits until the write that publishes may go into the log.
 func (p *Prepared) Admit() error {
