@@ -41,6 +41,7 @@ type repo struct {
 	tasked  bool // a purge, replay or withdrawal has been started
 	asking  bool // the relays are being asked about its first commit
 
+	told    toldDeletes
 	catchUp catchUp
 	missed  atp.Rev // the oldest that its last waiting event shows it to lack
 

@@ -25,9 +25,7 @@ func (r *repo) tellDeletes(ev *verify.Event) error {
 	deletes := slices.DeleteFunc(r.SwallowedDeletes(r.commitWorld(), ev), func(op atp.Op) bool { return !filters[wanted].Match(op.Collection()) })
 	if len(deletes) == 0 {
 		return nil
-	} else if err := r.settle(); err != nil {
-		return err
-	} else if told, err := changelog.DeletesAreTold(l.view, r.InLog, ev.Rev); told || err != nil {
+	} else if told, err := r.deletesAreTold(ev.Rev); told || err != nil {
 		return err
 	}
 	if deletes = slices.DeleteFunc(deletes, r.mayHold); len(deletes) == 0 {
@@ -43,9 +41,25 @@ func (r *repo) tellDeletes(ev *verify.Event) error {
 	})
 	if err == nil {
 		l.expected.saved(&r.Repo)
-		r.last = t
+		r.last, r.told = t, toldDeletes{r.InLog.Last, ev.Rev}
 	}
 	return err
+}
+
+// toldDeletes is the last entry that tellDeletes has written.
+type toldDeletes struct {
+	at  uint64
+	rev atp.Rev
+}
+
+// deletesAreTold waits for the log only if the repo's last entry is another.
+func (r *repo) deletesAreTold(rev atp.Rev) (bool, error) {
+	if r.told.at != 0 && r.told.at == r.InLog.Last {
+		return r.told.rev >= rev, nil
+	} else if err := r.settle(); err != nil {
+		return false, err
+	}
+	return changelog.DeletesAreTold(r.l.view, r.InLog, rev)
 }
 
 // mayHold reports whether the record has been made again, or that cannot be read.
