@@ -51,7 +51,12 @@ func (c *eraseCmd) Run(ctx context.Context, out io.Writer) error {
 			remains = append(remains, *report.Backups)
 		}
 	}
+	var consumers []server.Consumer
+	if err := c.call(ctx, http.MethodGet, "/v1/consumers", nil, &consumers); err != nil {
+		return err
+	}
 	fmt.Fprintln(out, "Erased: the last byte has left every node that is up.")
+	fmt.Fprint(out, describeCopies(consumers))
 	if remains != nil {
 		fmt.Fprintln(out, describeRemains(remains))
 	}
@@ -61,6 +66,19 @@ func (c *eraseCmd) Run(ctx context.Context, out io.Writer) error {
 		}
 	}
 	return nil
+}
+
+// describeCopies names the consumers, since the mirror cannot see what they have stored.
+func describeCopies(consumers []server.Consumer) string {
+	var names []string
+	for _, c := range consumers {
+		names = append(names, fmt.Sprintf("%s (%s)", printable(c.Name), c.State))
+	}
+	if names == nil {
+		return ""
+	}
+	return fmt.Sprintf("These consumers may still have copies: %s. Each must run to get the purge. "+
+		"A folder of export --follow then keeps the rows for up to twice its --keep, and the time to rewrite them.\n", strings.Join(names, ", "))
 }
 
 // follow says what the erasure waits for, whenever that changes, until it is done.

@@ -17,7 +17,7 @@ import (
 type followFlags struct {
 	Follow bool          `group:"Following" help:"Keep the folder current until stopped, and go on from where the last run ended. --node can then be a list."`
 	Every  time.Duration `group:"Following" placeholder:"TIME" help:"How often to add the changes (default 15s)."`
-	Keep   time.Duration `group:"Following" placeholder:"TIME" help:"How long a replaced file stays, which is the longest that a query may take (default 15m)."`
+	Keep   time.Duration `group:"Following" placeholder:"TIME" help:"How long a replaced file stays, which is the longest that a query without a lease may take (default 15m)."`
 }
 
 func (c *exportCmd) follow(ctx context.Context, out io.Writer, logs logOutput) error {

@@ -82,6 +82,16 @@ func (m *mortal) remove(ctx context.Context, names []string) error {
 
 func TestEveryQueryGivesOneTrueStateWhileRivalsDieAndCompact(t *testing.T) {
 	t.Parallel()
+	playRivals(t, true)
+}
+
+func TestRivalsSpoilNothingInAStoreThatTakesBothOfTwoWrites(t *testing.T) {
+	t.Parallel()
+	playRivals(t, false)
+}
+
+// playRivals lets the view go back only if the store is not exact, and so can replace a manifest.
+func playRivals(t *testing.T, exact bool) {
 	duck, dir, random := testenv.FindDuckDB(t), filepath.Join(t.TempDir(), "it's [a] lake"), testenv.Rand(t)
 	m := startMirror(t, rand.New(rand.NewPCG(random.Uint64(), 0)))
 	sink := quiet(m, dir)
@@ -100,6 +110,9 @@ func TestEveryQueryGivesOneTrueStateWhileRivalsDieAndCompact(t *testing.T) {
 			for ; ctx.Err() == nil; deaths.Add(1) {
 				life, kill := context.WithCancel(ctx)
 				st := &mortal{store: folder(dir), kill: kill, calm: &calm, lands: random.IntN(2) == 0, pause: time.Duration(random.IntN(4)/3) * 2 * time.Second}
+				if delay := time.Duration(random.IntN(20)) * time.Millisecond; !exact {
+					st.store = racy{folder(dir), func(string) { time.Sleep(delay) }}
+				}
 				st.left.Store(5 + random.Int64N(120))
 				assert.NoError(t, sink.run(life, st, small))
 				kill()
@@ -118,7 +131,9 @@ func TestEveryQueryGivesOneTrueStateWhileRivalsDieAndCompact(t *testing.T) {
 			if !assert.NoError(t, err) || !assert.True(t, ok, "the records were never so: %s", text) || !assert.GreaterOrEqual(t, held.last, seen, "the view has gone back") {
 				return
 			}
-			seen = held.first
+			if exact {
+				seen = held.first
+			}
 		}
 	})
 	current := func() error {
@@ -195,6 +210,7 @@ func TestAQueryNeverBuildsItsHashTableFromTheRecords(t *testing.T) {
 	plan, err := query(duck, dir, `EXPLAIN (FORMAT json) SELECT count(*) FROM records WHERE collection = 'app.bsky.feed.like'`)
 	require.NoError(t, err)
 	require.Equal(t, 2, strings.Count(plan, `"ANTI"`), plan)
+	require.Less(t, strings.Index(plan, `"ANTI"`), strings.Index(plan, "GLOB"), "a cross product holds its second side")
 }
 
 func TestAQueryOpensOnlyTheFilesOfTheNewestManifest(t *testing.T) {

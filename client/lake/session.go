@@ -23,12 +23,8 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-const (
-	// stopGrace is how long a sink that is stopping tries to give up its lease.
-	stopGrace = 5 * time.Second
-	// sweepEvery is also how long an old manifest stays, which a query needs only while it is planned.
-	sweepEvery = time.Minute
-)
+// stopGrace is how long a sink that is stopping tries to give up its lease.
+const stopGrace = 5 * time.Second
 
 var errOvertaken = errors.New("another export has taken the folder over")
 
@@ -68,7 +64,8 @@ type session struct {
 
 	committing sync.Mutex
 	failed     error
-	written    []byte // the last manifest
+	written    []byte    // the last manifest
+	swept      time.Time // the last sweep's horizon
 	state      atomic.Pointer[manifest]
 }
 
@@ -128,31 +125,6 @@ func (w *writer) takeOver(ctx context.Context, node string) (*session, error) {
 	return s, nil
 }
 
-// makeRoom is for a disk with no room for a manifest, without which there is no sweep. It deletes what no writer could commit.
-func (w *writer) makeRoom(ctx context.Context, last *manifest) error {
-	names, err := w.listAll(ctx)
-	if err != nil {
-		return err
-	}
-	return w.store.remove(ctx, slices.DeleteFunc(names, func(name string) bool {
-		number, isManifest := numberOf(name)
-		at, retired := last.Retired[name]
-		needless := strings.HasSuffix(name, partial) || isManifest && number < last.Number || retired && time.Since(at) > w.Keep
-		return !needless
-	}))
-}
-
-func (w *writer) listAll(ctx context.Context) (names []string, _ error) {
-	for _, dir := range allDirs {
-		listed, err := w.store.list(ctx, dir)
-		if err != nil {
-			return nil, err
-		}
-		names = append(names, listed...)
-	}
-	return names, nil
-}
-
 func (w *writer) checkOwn(m manifest) error {
 	sorted := func(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
 	switch {
@@ -189,7 +161,7 @@ func (s *session) commit(ctx context.Context, edit func(next *manifest)) error {
 	next.Number, next.At, next.Version = next.Number+1, time.Now().UTC(), s.version.Load()
 	next.Cursors, next.Files = slices.Clone(next.Cursors), slices.Clone(next.Files)
 	next.Retired = maps.Collect(maps.All(next.Retired))
-	maps.DeleteFunc(next.Retired, func(_ string, at time.Time) bool { return next.At.Sub(at) > s.Keep })
+	maps.DeleteFunc(next.Retired, func(_ string, at time.Time) bool { return at.Before(s.swept) })
 	next.RetiredBytes = maps.Collect(maps.All(next.RetiredBytes))
 	maps.DeleteFunc(next.RetiredBytes, func(name string, _ int64) bool { return next.Retired[name].IsZero() })
 	edit(&next)
@@ -258,53 +230,4 @@ func (s *session) hold() {
 			_ = s.commit(s.ctx, func(*manifest) {}) // A failure ends the session.
 		}
 	}
-}
-
-func (s *session) keepSweeping() {
-	for before := int64(0); ; {
-		newest := s.state.Load().Number
-		if err := s.sweep(before); err != nil && s.ctx.Err() == nil {
-			s.follower.Logger.Warn("the export cannot delete its old files, and will try again", "err", err)
-		}
-		if before = newest; !syncx.Sleep(s.ctx, min(sweepEvery, s.Keep)) {
-			return
-		}
-	}
-}
-
-// sweep deletes the manifests before a number, and the files that nobody needs. It is safe
-// also if the session has been overtaken: a successor uses no file of this term that this session does not.
-func (s *session) sweep(before int64) error {
-	earlier := s.state.Load()
-	names, err := s.listAll(s.ctx)
-	if err != nil {
-		return err
-	}
-	needed := map[string]bool{}
-	for name := range s.unfinished.Range { // This comes first, since a file leaves it after its commit.
-		needed[name.(string)] = true
-	}
-	s.committing.Lock()
-	m, err := s.state.Load(), s.failed
-	if s.committing.Unlock(); err != nil {
-		return err
-	}
-	for _, f := range m.Files {
-		needed[f.Name] = true
-	}
-	slices.Sort(names)
-	for _, f := range earlier.Files {
-		if _, listed := slices.BinarySearch(names, f.Name); !listed && needed[f.Name] {
-			s.follower.Logger.Error("a file is gone, so the view is wrong: put it back, or drop the consumer and give the export a new folder", "file", f.Name)
-			break
-		}
-	}
-	return s.store.remove(s.ctx, slices.DeleteFunc(names, func(name string) bool {
-		if number, ok := numberOf(name); ok {
-			return number >= before
-		}
-		term, ok := termOf(name)
-		_, retired := m.Retired[name]
-		return !ok || term > s.term || retired || needed[strings.TrimSuffix(name, partial)]
-	}))
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 // addAccount commits twenty records whose keys rise with the account's number, and a tombstone.
 func addAccount(t *testing.T, s *session, number int) {
 	out, did := s.newOutput(s.ctx, ""), fmt.Sprint("did:web:", number)
+	defer out.release()
 	for i := range 20 {
 		out.addRecord(did, &client.Op{Path: fmt.Sprintf("a.b.c/%d-%02d", number, i), CID: "e", Record: []byte("{}")}, s.version.Add(1))
 	}
@@ -92,4 +95,38 @@ func TestAFolderSaysHowOldItIsAlsoWithoutRows(t *testing.T) {
 	check(status, fmt.Sprint(asOf.Unix(), "|parked,stale"))
 	addAccount(t, s, 1)
 	check(`SELECT DISTINCT array_to_string(partial, ',') FROM records`, "parked,stale")
+}
+
+func TestTheManualsLeaseKeepsReplacedFilesUntilItEnds(t *testing.T) {
+	t.Parallel()
+	duck, dir := testenv.FindDuckDB(t), t.TempDir()
+	s := idleSession(t, dir)
+	replaceAt := func(number int, at time.Time) string {
+		addAccount(t, s, number)
+		name := s.state.Load().Files[0].Name
+		require.NoError(t, s.commit(s.ctx, func(next *manifest) { next.retire(next.Files); next.Retired[name] = at }))
+		require.NoError(t, s.commit(s.ctx, func(*manifest) {}))
+		return folder(dir).path(name)
+	}
+	page, err := os.ReadFile("../../docs/guides/lake.md")
+	require.NoError(t, err)
+	// The query began 90 minutes ago, and Keep is an hour.
+	_, err = query(duck, dir, strings.NewReplacer("'lake/", "'"+dir+"/", "epoch(now())", "(epoch(now()) - 5400)").Replace(regexp.MustCompile(`COPY .*;`).FindString(string(page))))
+	require.NoError(t, err)
+	earlier, read := replaceAt(1, time.Now().Add(-3*time.Hour)), replaceAt(2, time.Now().Add(-80*time.Minute))
+	for range 2 {
+		require.NoError(t, s.sweep(0))
+		require.NoError(t, s.commit(s.ctx, func(*manifest) {}))
+	}
+	require.NoFileExists(t, earlier)
+	require.FileExists(t, read)
+
+	leases, err := filepath.Glob(folder(dir).path("manifests/lease-*"))
+	require.NoError(t, err)
+	require.Len(t, leases, 1)
+	ended := folder(dir).path(fmt.Sprintf("manifests/lease-%d-1000", time.Now().Add(-longestLease).Unix()))
+	require.NoError(t, os.Rename(leases[0], ended))
+	require.NoError(t, s.sweep(0))
+	require.NoFileExists(t, read)
+	require.NoFileExists(t, ended)
 }
