@@ -237,3 +237,16 @@ func TestErasuresShareARewriteWhileReplacedFilesCrowdTheFolder(t *testing.T) {
 	step(now.Add(keep + time.Second))
 	require.Len(t, m.Files, 1, "none waits for longer than keep")
 }
+
+func TestTheTimeStandsStillWhileTheNodeCannotTellWhatItLacks(t *testing.T) {
+	t.Parallel()
+	marks := &marks{session: idleSession(t, t.TempDir()), workers: make([]sink.Age, 2)}
+	var next manifest
+	marks.add(&next, 0, sink.Age{AsOf: time.Unix(2, 0)})
+	require.Zero(t, next.AsOf, "one worker has not caught up")
+	marks.add(&next, 1, sink.Age{AsOf: time.Unix(1, 0)})
+	require.EqualValues(t, 1, next.AsOf.Unix())
+	marks.seen = []string{unknown}
+	marks.add(&next, 1, sink.Age{AsOf: time.Unix(3, 0)})
+	require.EqualValues(t, 1, next.AsOf.Unix())
+}

@@ -83,7 +83,9 @@ func (m *marks) add(next *manifest, worker int, age sink.Age) {
 	defer m.mu.Unlock()
 	m.workers[worker] = age
 	if asOf := m.asOfLocked(); !asOf.IsZero() {
-		next.Partial, next.AsOf, next.Fresh = nil, asOf.UTC(), m.session.Every+staleSlack
+		if next.Partial = nil; !slices.Contains(m.seen, unknown) { // A node that has lost a shard still sends heartbeats.
+			next.AsOf, next.Fresh = asOf.UTC(), m.session.Every+staleSlack
+		}
 	}
 	if next.Partial = union(next.Partial, m.seen); slices.ContainsFunc(m.workers, func(a sink.Age) bool { return a.Behind }) {
 		next.Partial = union(next.Partial, []string{loading})
