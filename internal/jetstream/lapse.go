@@ -3,6 +3,7 @@ package jetstream
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -33,6 +34,8 @@ type beginning struct {
 	loss uint64
 	// doubtedUntil follows a loss of writes. A cursor before it may come from those, if their leader's clock was ahead.
 	doubtedUntil uint64
+	// reached is a position that no sound cursor has passed.
+	reached uint64
 	// began is when the mirror did, and young says that it has lost nothing since.
 	began uint64
 	young bool
@@ -41,13 +44,13 @@ type beginning struct {
 // begin is for a client that resumes at a position, or else wants all that is logged from now on.
 func (h *Handler) begin(ctx context.Context, from uint64, resumes bool) beginning {
 	logs := h.readings.next(ctx, from, h.logsAt)
-	b := beginning{cursor: make(feed.Cursor, len(logs)), unsent: from, young: true}
+	b := beginning{cursor: make(feed.Cursor, len(logs)), unsent: from, young: true, reached: math.MaxUint64}
 	for shard, log := range logs {
 		if log.Head == 0 {
 			continue
 		}
 		b.cursor[shard].Log, b.unsent, b.loss = log.Head, min(b.unsent, log.Head+1), max(b.loss, changelog.LastLoss(&log))
-		if resumes {
+		if b.reached = min(b.reached, log.Head+uint64(clocksApart.Microseconds())); resumes {
 			if loss := changelog.LastLoss(&log); loss != 0 {
 				b.doubtedUntil = max(b.doubtedUntil, loss+uint64(clocksApart.Microseconds()))
 			}

@@ -7,10 +7,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/gorilla/websocket"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/changelog/changelogtest"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // lead gives the fixture new shards, whose leaders' clocks are ahead of the node's by some time.
@@ -117,4 +119,33 @@ func TestASeqFromALeaderWhoseClockWasFarAheadIsToldOfTheLoss(t *testing.T) {
 	c = f.dial(fmt.Sprint("cursor=", own.Seq))
 	f.commit(1, create(post, "last", ""))
 	require.Empty(t, c.payload().Name, "a seq from after the loss is not warned")
+}
+
+// warnsOf reports whether a seq from some time is warned, half an hour after a loss that has the same tag as the one before.
+func warnsOf(t *testing.T, given time.Time) bool {
+	f := startV2(t, -1)
+	f.lead(-time.Hour)
+	db, loss := f.shards[0].View.Reader.(*pebble.DB), uint64(0)
+	for id := range f.shards {
+		changelogtest.LeadAhead(t, db, len(f.shards)+id, changelog.Era{Cluster: 3, Rewound: time.Hour}, -30*time.Minute)
+		f.shards[id] = changelogtest.Lead(t, db, len(f.shards)+id, changelog.Era{Cluster: 3, Rewound: time.Hour})
+		header, err := f.shards[id].View.Header()
+		require.NoError(t, err)
+		loss = max(loss, changelog.LastLoss(&header.Changes))
+	}
+	lost, err := nextSeq(0, changelog.PositionAt(given), seqTagOf(loss))
+	require.NoError(t, err)
+	c := f.dial(fmt.Sprint("cursor=", lost))
+	f.commit(1, create(post, "later", ""))
+	return c.payload().Name == "OutdatedCursor"
+}
+
+func TestASeqThatTheMirrorHasYetToReachIsToldOfALaterLoss(t *testing.T) {
+	require.True(t, warnsOf(t, time.Now().Add(10*time.Minute)))
+}
+
+// Nothing tells it from a sound one.
+func TestASeqThatTheMirrorHasPassedIsToldOfALaterLoss(t *testing.T) {
+	warned := warnsOf(t, time.Now().Add(-time.Minute))
+	testenv.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, warned) })
 }

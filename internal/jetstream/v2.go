@@ -43,7 +43,7 @@ func (h *Handler) ServeEvents(w http.ResponseWriter, r *http.Request) {
 	}
 	p := &v2{eventsRequest: req}
 	s := h.newSession(r, p, req.from, (req.seq>>(countBits+backBits)+1)*second, req.resumes)
-	if p.tag = seqTagOf(s.loss); s.loss != 0 && req.seq != 0 && backOf(req.seq)%seqTags != p.tag {
+	if p.tag = seqTagOf(s.loss); s.loss != 0 && (req.named > s.reached || req.seq != 0 && backOf(req.seq)%seqTags != p.tag) {
 		s.doubtedUntil = max(s.doubtedUntil, req.from+second)
 	}
 	if s.misses() && req.seq != 0 {
@@ -66,6 +66,7 @@ type eventsRequest struct {
 	dictionary uint64
 	resumes    bool
 	from       uint64 // the first position to send
+	named      uint64 // the position in its cursor, which may be later
 	seq        uint64 // the last that the client has had, or 0
 }
 
@@ -85,9 +86,9 @@ func parseEventsRequest(q url.Values, now uint64) (req eventsRequest, err error)
 	}
 	switch req.from, req.resumes = now, q.Get("cursor") != ""; {
 	case cursor >= firstTime: // Another node's clock may be ahead, so these err towards repeats.
-		req.from = min(cursor, now)
+		req.from, req.named = min(cursor, now), cursor
 	case req.resumes:
-		req.from, req.seq = min(positionOf(cursor), now), cursor
+		req.from, req.named, req.seq = min(positionOf(cursor), now), positionOf(cursor), cursor
 	}
 	if _, err := nextSeq(req.seq, now, 0); err != nil {
 		return req, errors.New("the cursor is no seq of this mirror's")

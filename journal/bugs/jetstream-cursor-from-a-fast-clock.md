@@ -30,7 +30,20 @@ Every release reads such a `seq` rightly, so it needs no cluster version. A `seq
 
 **Cost.** While seconds are borrowed, the way back grows by eights and not by twos, so a client that reconnects in a stall gets more repeats.
 
-**Left.** There are only two tags for losses. So the first loss always shows, and a later one shows in half of the cases, if the clock was ahead by a minute more than the outage too. A stored count of losses would let them alternate.
+**A cursor that the mirror has yet to reach** is warned whatever its tag, on a mirror that has had a loss. No sound one lies a minute past any shard's head. So a client that is back before the true time has caught up with the fast clock is always told.
+
+**A stored count of losses** was to let the two tags alternate. It was worked through, and not built, since the count is lost with the writes:
+
+| The second loss | By the loss's position (today) | By a count |
+|---|---|---|
+| A restore from a backup that was made after the first | Shows in 1 of 2 | Always shows |
+| A restore from the same backup again, or a start on the same copy | 1 of 2 | Never shows |
+| A recovery of other shards than the first time | 1 of 2 | Never, unless the count is the cluster's. `trust-disk` runs when the cluster cannot store one. |
+
+A restore cannot tell the first row from the second. To draw among all three tags but the backup's would give "always" and "1 of 2", but it uses the tag of "no loss" again, and so could hide the first loss.
+Five tags would make it 3 of 4, and have a client that reconnects in a stall sent up to 511 s again. Steps of 8 in the count would make it 15 of 16, and leave a second 5,632 events before it borrows.
+
+**Left.** A later loss shows in only half of the cases if the clock was ahead by a minute more than the outage, and the client also stays away until the true time has reached its cursor. `TestASeqThatTheMirrorHasPassedIsToldOfALaterLoss` is expected to fail.
 A `seq` that 886c3343 gave out while it borrowed has an arbitrary tag.
 
-**Tests.** `TestASeqFromALeaderWhoseClockWasFarAheadIsToldOfTheLoss`, `TestACursorFromALostLeaderWhoseClockWasAheadIsToldOfTheLoss`, `TestACursorFromWellAfterALossIsNotWarned`.
+**Tests.** `TestASeqThatTheMirrorHasYetToReachIsToldOfALaterLoss`, `TestASeqFromALeaderWhoseClockWasFarAheadIsToldOfTheLoss`, `TestACursorFromALostLeaderWhoseClockWasAheadIsToldOfTheLoss`, `TestACursorFromWellAfterALossIsNotWarned`.
