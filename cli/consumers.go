@@ -70,10 +70,11 @@ func (c *dropConsumerCmd) Run(ctx context.Context, out io.Writer) error {
 
 type resumeConsumerCmd struct {
 	client
-	Name string `arg:"" help:"The consumer."`
+	Name        string `arg:"" help:"The consumer."`
+	NothingLost bool   `help:"Say that it was sent nothing after the backup or copy was made. A restore or a recovery needs that."`
 }
 
 func (c *resumeConsumerCmd) Run(ctx context.Context, out io.Writer) error {
-	return c.order(ctx, out, http.MethodPost, "/v1/consumers/"+url.PathEscape(c.Name)+"/resume",
-		"Connect without a cursor to go on from the consumer's last ack. If writes were lost, it may keep what came and went in that time: only `drop` is exact.")
+	return c.order(ctx, out, http.MethodPost, fmt.Sprintf("/v1/consumers/%s/resume?nothing_lost=%t", url.PathEscape(c.Name), c.NothingLost),
+		"Connect without a cursor to go on from the consumer's last ack. If writes were lost after all, it may keep what came and went in that time: only `drop` is exact.")
 }

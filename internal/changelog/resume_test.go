@@ -140,6 +140,7 @@ func TestAResumedConsumerGetsBackAnAccountWhoseDeletionNoRelayRepeats(t *testing
 	}
 }
 
+// It takes an operator who has said, wrongly, that nothing was lost.
 func TestAResumedConsumerKeepsNoRecordThatCameAndWentInTheLostTime(t *testing.T) {
 	m, did := mirrorOfOne(t)
 	m.commit(did)

@@ -358,7 +358,7 @@ func (s *session) readAcks() error {
 // AfterRestore explains [changelog.ErrRestored], and the two ways on.
 func AfterRestore(consumer string) string {
 	return fmt.Sprintf("%v: empty what was built from it and run `atmirror consumers drop %s` to start again from snapshots, "+
-		"or run `atmirror consumers resume %[2]s` to go on from its last ack in the backup", changelog.ErrRestored, consumer)
+		"or, if it was sent nothing after the backup, run `atmirror consumers resume %[2]s --nothing-lost` to go on from its last ack", changelog.ErrRestored, consumer)
 }
 
 // AfterTrust is AfterRestore for [changelog.ErrRewound].

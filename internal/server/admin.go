@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/engine"
 	"github.com/larkfeed/atmirror/internal/feed"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/tap"
 )
 
 const (
@@ -39,7 +40,7 @@ func (s *Server) adminRoutes() {
 	s.json("POST /v1/collections", s.setCollections)
 
 	s.Mux.Handle("DELETE /v1/consumers/{name}", bodiless(s.byName(s.node.SettledConsumers, s.node.DropConsumer)))
-	s.json("POST /v1/consumers/{name}/resume", s.byName(s.node.Consumers, s.node.ResumeConsumer))
+	s.json("POST /v1/consumers/{name}/resume", s.resumeConsumer)
 	s.Mux.Handle("POST /v1/backups", explained(s.saveBackup).Within(moveTimeout))
 	s.remedyRoutes()
 }
@@ -150,6 +151,22 @@ func (s *Server) byName(list func(context.Context) ([]engine.Consumer, error), a
 		}
 		return okReply, act(r.Context(), name)
 	}
+}
+
+// resumeConsumer needs the operator's word after a restore or a recovery, since the mirror cannot name what the consumer
+// got in a time that it has lost, nor tell whether there was one. The shards refuse Tap's whatever the word.
+func (s *Server) resumeConsumer(r *http.Request) (any, error) {
+	return s.byName(s.node.Consumers, func(ctx context.Context, name string) error {
+		if r.URL.Query().Get("nothing_lost") != "true" && name != tap.Consumer {
+			if lost, err := s.node.MayHoldLostWrites(ctx, name); err != nil {
+				return err
+			} else if lost {
+				return httpjson.Errorf(http.StatusConflict, "Restored", "the consumer may hold records that the mirror has lost, and whose deletes it will never send; "+
+					"empty what was built from it and drop it, or, if it was sent nothing after the backup or copy was made, add --nothing-lost (over HTTP, nothing_lost=true)")
+			}
+		}
+		return s.node.ResumeConsumer(ctx, name)
+	})(r)
 }
 
 // bodiless is explained for an order that takes no body. It reads any that was sent, since until

@@ -147,7 +147,7 @@ func TestRestoresAReleasedBucket(t *testing.T) {
 
 // requireResumed expects the backlog, and besides only whole repos and statuses, since each repo has its turn again.
 func requireResumed(t *testing.T, engine *atmirror.Engine, want []string) {
-	resp, err := http.Post("http://"+engine.Addr()+"/v1/consumers/kept/resume", "", nil)
+	resp, err := http.Post("http://"+engine.Addr()+"/v1/consumers/kept/resume?nothing_lost=true", "", nil)
 	require.NoError(t, err)
 	resp.Body.Close()
 	require.Less(t, resp.StatusCode, 300)

@@ -173,7 +173,7 @@ func TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn(t *testing.T) {
 	require.Equal(t, "InvalidCursor", refusal)
 
 	o.order(http.MethodDelete, "/v1/consumers/dropped")
-	o.order(http.MethodPost, "/v1/consumers/resumed/resume")
+	o.order(http.MethodPost, "/v1/consumers/resumed/resume?nothing_lost=true")
 	o.order(http.MethodDelete, "/v1/consumers/tap")
 	// These may be newer than the backup.
 	for _, name := range []string{"new", "newer"} {
@@ -183,7 +183,7 @@ func TestARestoreStopsEveryConsumerUntilItSaysHowToGoOn(t *testing.T) {
 		}
 	}
 	o.order(http.MethodDelete, "/v1/consumers/new")
-	o.order(http.MethodPost, "/v1/consumers/newer/resume")
+	o.order(http.MethodPost, "/v1/consumers/newer/resume?nothing_lost=true")
 	_, refusal = o.first("empty", "empty")
 	require.Empty(t, refusal)
 	for _, name := range []string{"dropped", "resumed", "new", "newer"} {
@@ -215,7 +215,7 @@ func TestARestoredMirrorAdmitsANameThatHasNeverConnected(t *testing.T) {
 	o.restore(backup)
 	o.order(http.MethodDelete, "/v1/consumers/dropped")
 	o.order(http.MethodDelete, "/v1/consumers/tap")
-	o.order(http.MethodPost, "/v1/consumers/resumed/resume")
+	o.order(http.MethodPost, "/v1/consumers/resumed/resume?nothing_lost=true")
 	require.Empty(t, o.channel())
 	for name, want := range map[string]string{"dropped": "", "resumed": "", "other": "Restored"} {
 		_, refusal := o.first(name, "")
@@ -255,4 +255,26 @@ func TestANodeThatWaitsToTakeItsListLetsAMissingAppBeDropped(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	o.order(http.MethodDelete, "/v1/apps/idle")
 	require.NoError(t, <-started)
+}
+
+// Nothing would take back what it got in the lost time. The backup has one of them, and not the other.
+func TestAConsumerIsResumedAfterARestoreOnlyIfNothingWasLost(t *testing.T) {
+	t.Parallel()
+	o := &outsider{Mirror: mirrortest.Start(t, mirrortest.Small(3, 0), atmirror.Config{}), t: t}
+	o.first("older", "")
+	o.order(http.MethodPost, "/v1/consumers/older/resume")
+	_, backup := o.Get("/v1/backup")
+	o.restore(backup)
+	for _, name := range []string{"older", "newer"} {
+		resp, err := http.Post(o.URL+"/v1/consumers/"+name+"/resume?nothing_lost=false", "", nil)
+		require.NoError(t, err)
+		resp.Body.Close()
+		require.Equal(t, http.StatusConflict, resp.StatusCode)
+		_, refusal := o.first(name, "")
+		require.Equal(t, "Restored", refusal)
+
+		o.order(http.MethodPost, "/v1/consumers/"+name+"/resume?nothing_lost=true")
+		_, refusal = o.first(name, "")
+		require.Empty(t, refusal)
+	}
 }

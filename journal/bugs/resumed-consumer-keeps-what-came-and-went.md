@@ -1,4 +1,4 @@
-# A resumed consumer keeps what came and went in the lost time (open)
+# A resumed consumer keeps what came and went in the lost time
 
 **Found by** the list of known bugs (K104), and shown by an independent, model-run test of the clients and connectors.
 
@@ -20,4 +20,9 @@ The mirror never goes on by itself: it refuses such a consumer until an operator
 Three are the released backups, as a file, a chain and a bucket: their consumer without a cursor can then never get its backlog, though nothing at all was lost. That is every planned move by a backup.
 A restore cannot tell that case from a loss, and only the operator can, which is what `resume` says. So it was taken out again. The command now states the risk in its reply.
 
-**Test.** `TestAResumedConsumerKeepsNoRecordThatCameAndWentInTheLostTime` is expected to fail.
+**Fix.** So the operator must say it. After a restore or a recovery, `resume` is refused unless it comes with `--nothing-lost`. The released backups' consumers go on with that.
+The node that takes the order checks it, so nothing new passes between nodes. A node of an earlier release does not check.
+
+**Cost.** A script that resumes consumers after a planned move must add the flag.
+
+**Tests.** `TestAConsumerIsResumedAfterARestoreOnlyIfNothingWasLost`. An operator whose word is wrong still gets the wrong answer, and nothing can show that: `TestAResumedConsumerKeepsNoRecordThatCameAndWentInTheLostTime` is expected to fail.
