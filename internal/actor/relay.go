@@ -3,6 +3,7 @@ package actor
 import (
 	"cmp"
 	"strings"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
 )
@@ -110,8 +111,11 @@ func (r *Repo) relayObjects(w World, c Claim, tries uint8, wasContradicted bool)
 }
 
 // DoubtsLifting reports whether a relay's answer or row may be from before its takedown, as a cache's or a replica's is.
+// If only a row told of the takedown, just after an event had shown the account, the row is the more likely to be old.
 func (s *State) DoubtsLifting(w World, relay string) bool {
-	return s.HeldBy(relay) && (recent(w, s.TakenDownAt) || s.TakenDownAt == 0 && (Claim{Status: s.Heard}).TakenDown())
+	const pageAge = time.Minute
+	justShown := s.ActivatedOn != 0 && w.Wall() < s.ActivatedOn.Add(pageAge)
+	return s.HeldBy(relay) && (recent(w, s.TakenDownAt) || s.TakenDownAt == 0 && (Claim{Status: s.Heard}).TakenDown() && !justShown)
 }
 
 // TakedownStatus is for a takedown that stands without a relay's answer: the status that caused the check, or else the present one, if that is one.
@@ -189,16 +193,6 @@ func (r *Repo) Relayed(w World, c Claim) {
 		if r.noteRelay(c); r.Said == "" {
 			r.say(w, ByRelay, c.status())
 		}
-	}
-}
-
-// RelayListed is Relayed for a row. That may be older than an event which has just lifted its takedown, so the relay is asked.
-func (r *Repo) RelayListed(w World, c Claim) {
-	justLifted := (r.Said == "" || r.Takedowns.of(c.Relay) == lifted) && r.ActivatedOn != 0 && w.Wall() < r.ActivatedOn.Add(maxLag)
-	if justLifted && c.TakenDown() && !r.HeldBy(c.Relay) && !r.Removed() && !r.ignores(w) {
-		r.askHost()
-	} else {
-		r.Relayed(w, c)
 	}
 }
 

@@ -2,24 +2,24 @@ package actor
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestARowFromBeforeALiftingHidesNothing(t *testing.T) {
+func TestARowFromBeforeALiftingHidesOnlyUntilTheRelayAnswers(t *testing.T) {
 	g := loadedRig(t)
 	takedown := Claim{Status: Takendown, Relay: relayA}
 	g.do(func() { g.Account(g.w, takedown) })
 	g.do(func() { g.Account(g.w, Claim{Active: true, Relay: relayA, Date: g.w.Wall()}) })
-	g.sweep(1)
+	g.run(time.Second)
 	require.True(t, g.Served())
 
-	g.do(func() { g.RelayListed(g.w, takedown) })
-	require.True(t, g.Served())
-	require.True(t, g.Check, "the row may tell of a new takedown")
-	require.False(t, g.DoubtsLifting(g.w, relayA))
+	g.do(func() { g.Relayed(g.w, takedown) })
+	require.False(t, g.Served(), "the row may tell of a new takedown, whose event was lost")
+	require.True(t, g.Check && g.HeldBy(relayA))
+	require.False(t, g.DoubtsLifting(g.w, relayA), "the relay's answer decides")
 
-	g.pass(maxLag)
-	g.do(func() { g.RelayListed(g.w, takedown) })
-	require.False(t, g.Served())
+	g.w.Now = g.w.Now.Add(time.Minute)
+	require.True(t, g.DoubtsLifting(g.w, relayA))
 }

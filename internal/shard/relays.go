@@ -33,7 +33,7 @@ func (l *Leader) Relayed(ctx context.Context, relay string, rows []hosts.Listed,
 			}
 		}
 		if hasSay {
-			r.RelayListed(w, actor.Claim{Active: row.Active, Status: row.Status, Relay: relay, Redirected: row.Redirected})
+			r.Relayed(w, actor.Claim{Active: row.Active, Status: row.Status, Relay: relay, Redirected: row.Redirected})
 		}
 	}, nil)
 }

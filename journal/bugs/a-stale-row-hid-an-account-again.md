@@ -6,6 +6,8 @@
 
 **Cause.** The row counted as a new takedown, and the relay's answer that the account was active was then doubted as a cache's.
 
-**Fix.** For five minutes after an event that shows the account, such a row only has the relay asked. A new takedown whose event was lost hides with that answer. At a relay that cannot be asked, it hides with the first row after those minutes.
+**Fix.** Within a minute of an event that shows the account, such a row still hides it, but the relay's answer is believed at once. So the account is hidden for one request, not for minutes.
 
-**Test.** `actor.TestARowFromBeforeALiftingHidesNothing`.
+The first fix did not hide at all, and only had the host asked. A second tester showed that it lost real takedowns whose events had been lost (waits-1): the relays are asked only about an account that has a takedown on record, and a relay's list is not read again. That was worse than the bug, and is undone.
+
+**Test.** `actor.TestARowFromBeforeALiftingHidesOnlyUntilTheRelayAnswers`.
