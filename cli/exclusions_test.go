@@ -288,3 +288,11 @@ func TestAMistypedDIDIsRefusedAndOneThatGotInCanBeRemoved(t *testing.T) {
 	must(t, "track", short, "--node", m.Addr())
 	require.Equal(t, exclusionsTitle+"\nerased,"+alice+"\n", export())
 }
+
+func TestATimeAmongTheNotesOfAListWithoutTitlesDatesNoOrder(t *testing.T) {
+	want, err := readExclusions(listFile(t, "erased,did:web:a.test\n"))
+	require.NoError(t, err)
+	got, err := readExclusions(listFile(t, "erased,did:web:a.test,2026-12-01T09:30:00Z\n"))
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+}

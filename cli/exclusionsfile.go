@@ -136,7 +136,8 @@ func (f *exclusionsFile) takeRow(cells []string, comma rune) error {
 		return fmt.Errorf("%.40q is not erased, untracked or blocked, and this is no row of titles with status and name", status)
 	}
 	place := cellAt(cells, f.placeColumn())
-	if f.place < 0 && !isTime(place) {
+	// Without titles, only a time with a fraction, as an export writes it, dates an order. A note must not have it passed over.
+	if f.place < 0 && (!isTime(place) || !strings.Contains(place, ".")) {
 		place = "" // It is a note.
 	}
 	return f.add(orders.Status(strings.ToLower(status)), name, place)

@@ -1,0 +1,11 @@
+# A time among a list's notes dated its order (harm-2)
+
+**Found by** an independent, model-run test of the fix for user-10.
+
+**How it showed.** In a list without titles, `erased,DID,2026-12-01T09:30:00Z` was passed over if the account had been tracked since.
+
+**Cause.** Sorting an exported list moves its titles, so the third column was taken for the times whenever it had one.
+
+**Fix.** Without titles, only a time with a fraction of a second dates an order. Every export writes one. A note that has such a fraction is still taken for the order's time.
+
+**Test.** `cli.TestATimeAmongTheNotesOfAListWithoutTitlesDatesNoOrder`.
