@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/hosts/limiter/budget"
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
 // slowHost builds exports with some workers, in order of arrival, and also for a client that has left.
@@ -174,6 +176,19 @@ func TestLongDownloadsKeepNoAwaitedRequestWaiting(t *testing.T) {
 			assert.Greater(t, time.Since(began), 45*time.Second, "each one beyond the window waits longer")
 		})
 	}
+}
+
+// waits-6.
+func TestARepairPassesTwentyLongDownloadsWithinTenMinutes(t *testing.T) {
+	withRig(t, 0, func(t *testing.T, r *rig) {
+		began := time.Now()
+		for range 21 {
+			p, err := r.brokers[0].Acquire(r.ctx, "h", budget.Repo, priority.Repair, false)
+			require.NoError(t, err)
+			p.Report(budget.Succeeded, budget.Headers{}, time.Millisecond) // Its body never ends.
+		}
+		testenv.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, time.Since(began), 10*time.Minute) })
+	})
 }
 
 func TestAccountsWhoseExportsFailKeepNoOtherRepairWaiting(t *testing.T) {
