@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -34,7 +35,12 @@ func TestANodeWhoseWritesTrustGaveUpIsRefused(t *testing.T) {
 			time.Sleep(5 * time.Second)
 
 			if err = lost.TryStart(s.Context()); err == nil {
-				time.Sleep(10 * time.Second)
+				ctx, cancel := context.WithTimeout(s.Context(), 10*time.Second)
+				defer cancel()
+				for shard, err := range lost.Replicas().ConfirmAll(ctx, []int{0, 1, 2, 3}, func(int, time.Duration) error { return nil }) {
+					require.Error(t, err, "shard %d would answer reads from the history that was given up", shard)
+				}
+				<-ctx.Done()
 				err = lost.Err()
 			}
 			require.True(t, errors.Is(err, cluster.ErrGivenUp), err)

@@ -95,7 +95,7 @@ func (g *group) changeMembers(e *pb.Entry) {
 
 // noteApplied runs on the group's goroutine when the applier has finished the entries up to e.
 func (g *group) noteApplied(e *pb.Entry) {
-	g.applied = positionOf(e)
+	g.applied, g.stale = positionOf(e), g.stale || e.GetTerm() != g.applied.Term
 	g.appliedTo.Store(e.GetIndex())
 	g.log.Release(e.GetIndex())
 }

@@ -10,7 +10,7 @@ import (
 // A group has passed once, all after the call began,
 //
 //  1. a node that holds its Lead for some term has given its commit index,
-//  2. the local replica is ready, is in that term and has applied that index, and
+//  2. the local replica is ready, is in that term, and has applied that index and an entry of that term (see givenup.go), and
 //  3. a quorum of the voters that it knows by then have been seen in that term.
 //
 // By 3 no later leader had been elected when the call began, so by 1 nothing beyond that index had been committed.
@@ -148,7 +148,7 @@ func (b *barrier) hasQuorum(p *passage, m members) bool {
 func (b *barrier) passes(p *passage) bool {
 	if b.learnCommit(p); p.commit != 0 && p.applier.index.Load() >= p.commit {
 		// The members are read only now, so they are no older than the leader's.
-		if status := p.status.Load(); status.Ready && status.Term == p.term && b.hasQuorum(p, status.members) {
+		if status := p.status.Load(); status.Ready && status.Term == p.term && status.appliedTerm == p.term && b.hasQuorum(p, status.members) {
 			return true
 		}
 	}

@@ -16,6 +16,7 @@ const retryTicks = 3
 type round struct {
 	id    uint64 // random, so that an answer meant for an earlier run of the node is not mistaken
 	index uint64
+	term  uint64 // as the answer came. A replica that has applied nothing of it may have another history
 	done  chan struct{}
 	then  map[uint64]func() // run on the group's goroutine at the end; one for each asking node
 }
@@ -29,9 +30,9 @@ type rounds struct {
 
 func (r *rounds) pending() bool { return r.sent != nil || len(r.applying) > 0 }
 
-func (r *rounds) confirmed(rs raft.ReadState) {
+func (r *rounds) confirmed(rs raft.ReadState, term uint64) {
 	if r.sent != nil && len(rs.RequestCtx) == 8 && binary.BigEndian.Uint64(rs.RequestCtx) == r.sent.id {
-		r.sent.index = rs.Index
+		r.sent.index, r.sent.term = rs.Index, term
 		r.applying, r.sent = append(r.applying, r.sent), nil
 	}
 }
@@ -86,7 +87,7 @@ func (g *group) beginRound() {
 
 func (g *group) finishRounds() {
 	r := &g.rounds
-	for len(r.applying) > 0 && !g.hollow && r.applying[0].index <= g.applied.Index {
+	for len(r.applying) > 0 && !g.hollow && r.applying[0].index <= g.applied.Index && r.applying[0].term <= g.applied.Term {
 		if !g.ready {
 			g.setReady(true)
 		}

@@ -350,7 +350,7 @@ func (g *group) advance() {
 			g.leaderChanged()
 		}
 		for _, rs := range rd.ReadStates {
-			g.rounds.confirmed(rs)
+			g.rounds.confirmed(rs, g.hard.Term)
 		}
 		for _, m := range rd.Messages {
 			switch m.GetTo() {

@@ -51,7 +51,8 @@ func (h *Host) Leader(group uint16) uint64 {
 
 type published struct {
 	Status
-	members members
+	members     members
+	appliedTerm uint64
 }
 
 // publish lets other goroutines see the group's state. Indexes are up to a tick old.
@@ -70,7 +71,7 @@ func (g *group) publish() {
 		}
 		slices.SortFunc(s.Peers, func(a, b Progress) int { return cmp.Compare(a.Node, b.Node) })
 	}
-	g.status.Store(&published{*s, g.members})
+	g.status.Store(&published{*s, g.members, g.applied.Term})
 	g.stale = false
 }
 
