@@ -3,6 +3,8 @@
 package lake
 
 import (
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,4 +30,18 @@ func TestTheViewReadsFilesOfBothLayouts(t *testing.T) {
 	check("1000000000000000")
 	require.NoError(t, s.compact(compaction{inputs: s.state.Load().Files, last: true}))
 	check("1000000000000000")
+}
+
+func TestTheViewOfLayout1ReadsAFolderThatHasBeenTakenOver(t *testing.T) {
+	t.Parallel()
+	duck := testenv.FindDuckDB(t)
+	dir, want := folderOfLayout1(t)
+	s := idleSession(t, dir)
+	want += addDated(t, s)
+	require.NoError(t, s.commit(s.ctx, func(next *manifest) { next.AsOf, next.Partial = next.At, []string{"parked"} }))
+	view, err := os.ReadFile("testdata/layout-1.sql")
+	require.NoError(t, err)
+	got, err := query(duck, dir, strings.ReplaceAll(string(view), "'lake/", "'"+dir+"/")+`SELECT did || '/' || collection || '/' || rkey || '=' || cid FROM records WHERE partial = ['parked']`)
+	require.NoError(t, err)
+	require.Equal(t, want, got)
 }
