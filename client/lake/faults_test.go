@@ -30,6 +30,8 @@ type racy struct {
 	wait func(name string)
 }
 
+func (racy) mayReplace() bool { return true }
+
 func (r racy) claim(ctx context.Context, name string, data []byte) error {
 	if _, err := os.Stat(r.path(name)); err == nil {
 		return fs.ErrExist
@@ -82,6 +84,22 @@ func TestOfTwoThatWriteOneManifestOnlyTheLastGoesOn(t *testing.T) {
 	winner.rewinding.Lock()
 	defer winner.rewinding.Unlock()
 	require.Equal(t, want, viewText(t, winner))
+}
+
+func TestTheFilesOfAReplacedManifestStayForItsQueries(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	stray := folder(dir).path(fileName(recordsDir, idleSession(t, dir).term, 1))
+	require.NoError(t, os.WriteFile(stray, nil, 0o600))
+	s := idleSession(t, dir)
+	s.store = racy{folder(dir), func(string) {}}
+	for range 2 {
+		require.NoError(t, s.sweep(0))
+		require.FileExists(t, stray)
+	}
+	s.Keep = 0
+	require.NoError(t, s.sweep(0))
+	require.NoFileExists(t, stray)
 }
 
 type afterClaim struct {

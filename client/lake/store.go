@@ -23,6 +23,8 @@ type store interface {
 	finish(ctx context.Context, name string, file *os.File) error
 	// claim stores a small file, or gives [fs.ErrExist].
 	claim(ctx context.Context, name string, data []byte) error
+	// mayReplace reports whether both of two claims that overlap may succeed, so that the later file stays.
+	mayReplace() bool
 	// read returns a small file, and needs no room.
 	read(ctx context.Context, name string) ([]byte, error)
 	open(ctx context.Context, name string) (*os.File, error)
@@ -100,6 +102,8 @@ func (d folder) claim(_ context.Context, name string, data []byte) error {
 	return d.sync(path.Dir(name))
 }
 
+func (folder) mayReplace() bool { return false }
+
 func (d folder) read(_ context.Context, name string) ([]byte, error) {
 	return os.ReadFile(d.path(name))
 }
@@ -146,6 +150,8 @@ func (b inBucket) finish(ctx context.Context, name string, file *os.File) error 
 func (b inBucket) claim(ctx context.Context, name string, data []byte) error {
 	return b.bucket.Create(ctx, name, bytes.NewReader(data))
 }
+
+func (inBucket) mayReplace() bool { return true }
 
 func (b inBucket) read(ctx context.Context, name string) ([]byte, error) {
 	body, err := b.bucket.Get(ctx, name, 0)

@@ -2,6 +2,7 @@ package lake
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -53,7 +54,8 @@ func (s *session) sweep(before int64) error {
 			break
 		}
 	}
-	return s.store.remove(s.ctx, slices.DeleteFunc(names, func(name string) bool {
+	var strays []file
+	err = s.store.remove(s.ctx, slices.DeleteFunc(names, func(name string) bool {
 		if number, ok := numberOf(name); ok {
 			return number >= before
 		} else if _, until, ok := leaseOf(name); ok {
@@ -61,8 +63,20 @@ func (s *session) sweep(before int64) error {
 		}
 		term, ok := termOf(name)
 		at, retired := m.Retired[name]
-		return !ok || term > s.term || retired && !at.Before(horizon) || needed[strings.TrimSuffix(name, partial)]
+		if !ok || term > s.term || needed[strings.TrimSuffix(name, partial)] {
+			return true
+		} else if retired {
+			return !at.Before(horizon)
+		} else if term < s.term && s.store.mayReplace() { // A query may have begun on a manifest that has been replaced.
+			strays = append(strays, file{Name: name})
+			return true
+		}
+		return false
 	}))
+	if strays != nil {
+		err = errors.Join(err, s.commit(s.ctx, func(next *manifest) { next.retire(strays) }))
+	}
+	return err
 }
 
 // makeRoom is for a disk with no room for a manifest, without which there is no sweep. It deletes what no writer could commit.
