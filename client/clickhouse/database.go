@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -31,7 +32,10 @@ const (
 	maxErrorText = 1000
 
 	unknownSetting = "115"
+	accessDenied   = "497"
 )
+
+var errDenied = errors.New("the sink's user lacks a right")
 
 // settings go with every query, so that nothing rests on the user's profile.
 var settings = url.Values{
@@ -41,7 +45,7 @@ var settings = url.Values{
 	"use_query_cache": {"0"}, "apply_mutations_on_fly": {"0"}, "limit": {"0"}, "read_overflow_mode": {"throw"}, "result_overflow_mode": {"throw"},
 	"set_overflow_mode": {"throw"}, "group_by_overflow_mode": {"throw"}, "timeout_overflow_mode": {"throw"},
 	// A step is one block, whose token holds for each view.
-	"max_insert_threads": {"1"}, "min_insert_block_size_rows": {"1000000"}, "min_insert_block_size_bytes": {"1000000000"},
+	"max_insert_threads": {"1"}, "min_insert_block_size_rows": {fmt.Sprint(blockRows)}, "min_insert_block_size_bytes": {"1000000000"},
 	"deduplicate_insert": {"enable"}, "deduplicate_insert_select": {"disable"}, "deduplicate_blocks_in_dependent_materialized_views": {"1"},
 
 	"max_query_size": {fmt.Sprint(maxReply)}, "output_format_json_quote_64bit_integers": {"0"},
@@ -49,7 +53,7 @@ var settings = url.Values{
 
 // lastingCodes are the server's errors that need a person: an unknown name or setting or bad syntax, as from
 // an old server, an unknown database, a wrong user or password, and a lack of rights. All others are tried again.
-var lastingCodes = []string{"47", "62", unknownSetting, "81", "192", "193", "194", "516", "164", "497"}
+var lastingCodes = []string{"47", "62", unknownSetting, "81", "192", "193", "194", "516", "164", accessDenied}
 
 // database is one database of a server, over HTTP.
 type database struct {
@@ -145,25 +149,41 @@ func (d *database) post(ctx context.Context, own url.Values, body []byte) ([]byt
 	resp, err := d.client.Do(req)
 	if err != nil {
 		// The outer error only adds the long URL.
-		return nil, sink.Passing(fmt.Errorf("ClickHouse at %s: %w", d.server.Host, errors.Unwrap(err)))
+		return nil, sink.Passing(unanswered{fmt.Errorf("ClickHouse at %s: %w", d.server.Host, errors.Unwrap(err))})
 	}
 	defer resp.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(resp.Body, maxReply))
 	code := resp.Header.Get("X-ClickHouse-Exception-Code")
 	if err != nil {
-		return nil, sink.Passing(fmt.Errorf("ClickHouse at %s: %w", d.server.Host, err))
+		return nil, sink.Passing(unanswered{fmt.Errorf("ClickHouse at %s: %w", d.server.Host, err)})
 	} else if resp.StatusCode == http.StatusOK && code == "" {
 		return text, nil
 	}
 	err = fmt.Errorf("ClickHouse at %s: %s: %s", d.server.Host, resp.Status, bytes.TrimSpace(text[:min(len(text), maxErrorText)]))
 	if code == unknownSetting {
 		err = fmt.Errorf("the sink needs ClickHouse 26.2 or later: %w", err)
+	} else if code == accessDenied {
+		err = fmt.Errorf("%w: %w", errDenied, err)
 	}
 	// A reply without a code is a proxy's.
 	if slices.Contains(lastingCodes, code) || code == "" && !nodeapi.MayPass(resp.StatusCode) {
 		return nil, err
+	} else if code == "" {
+		err = unanswered{err}
 	}
 	return nil, sink.Passing(err)
+}
+
+// unanswered is the failure of a request on its way, which says nothing of the query.
+type unanswered struct{ error }
+
+func (u unanswered) Unwrap() error { return u.error }
+
+// isUnanswered leaves out a query that has run out of time, since it would do so again.
+func isUnanswered(err error) bool {
+	_, ok := errors.AsType[unanswered](err)
+	_, onTheWire := errors.AsType[*net.OpError](err)
+	return ok && (onTheWire || !errors.Is(err, context.DeadlineExceeded))
 }
 
 var escapes = strings.NewReplacer(`\`, `\\`, `'`, `\'`, "`", "\\`")

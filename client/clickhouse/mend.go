@@ -18,7 +18,14 @@ import (
 type view struct {
 	query          string
 	source, target tableName
+	partitionKey   string // the target's
+	// version changes if the view or its table is made anew.
+	version string
+	// byBlocks says that its table is no sum, and is mended as blocks.go says.
+	byBlocks bool
 }
+
+func (v view) readsOneTable() bool { return len(readsTable.FindAllString(v.query, 2)) == 1 }
 
 type tableName [2]string
 
@@ -65,7 +72,8 @@ func mendColumn(name, kind string, summing bool) (c mendedColumn, ok bool) {
 
 // mendViews follows the publishing of all batches.
 func (s *session) mendViews(ctx context.Context) error {
-	if asked, err := s.db.has(ctx, `FROM system.tables WHERE database = currentDatabase() AND name = 'atmirror_check_views'`); !asked {
+	asked, err := query[struct{ Comment string }](ctx, s.db, `SELECT comment FROM system.tables WHERE database = currentDatabase() AND name = 'atmirror_check_views'`)
+	if len(asked) == 0 {
 		return err
 	}
 	views, err := s.prepareViews(ctx)
@@ -79,26 +87,49 @@ func (s *session) mendViews(ctx context.Context) error {
 	const doubtful = `SELECT * FROM atmirror_check_views WHERE sign = `
 	tables := map[tableName]rows{{s.db.name, "changes"}: {`SELECT *, toInt8(1) AS sign FROM records`, doubtful + `1`, doubtful + `-1`}}
 	for _, v := range views {
-		if err := s.db.mend(ctx, v, tables, run); err != nil {
+		if v.byBlocks && asked[0].Comment == onlySums {
+			continue
+		}
+		if err := s.db.mend(ctx, v, tables, run); isUnanswered(err) {
+			return err
+		} else if err != nil {
 			return fmt.Errorf("%w (%s: %v)", errCheckViews, v.target, err) //nolint:errorlint // It must not count as passing.
 		}
 	}
-	s.Logger.Info("ClickHouse restarted during an insert, so the materialized views have been computed again")
+	s.Logger.Info("ClickHouse restarted during an insert, so the materialized views have been mended")
 	return s.db.exec(ctx, `DROP TABLE atmirror_check_views SYNC`)
+}
+
+var errNoSums = errors.New("it cannot be computed again")
+
+type sumColumn struct {
+	Name, Type   string
+	Key, Summing bool
+}
+
+// sumsOf returns a table's columns, or else [errNoSums].
+func (d *database) sumsOf(ctx context.Context, table tableName) ([]sumColumn, error) {
+	columns, err := query[sumColumn](ctx, d, fmt.Sprintf(`SELECT name, type, toBool(is_in_sorting_key OR is_in_partition_key) AS key, toBool(engine = 'SummingMergeTree') AS summing
+		FROM (SELECT * FROM system.columns WHERE database = %[1]s AND table = %[2]s) AS c, (SELECT engine FROM system.tables WHERE database = %[1]s AND name = %[2]s) AS t
+		WHERE engine IN ('SummingMergeTree', 'AggregatingMergeTree') ORDER BY position`, literal(table[0]), literal(table[1])))
+	if err == nil && len(columns) == 0 {
+		err = fmt.Errorf("%w, since it is no SummingMergeTree or AggregatingMergeTree", errNoSums)
+	}
+	for _, c := range columns {
+		if _, ok := mendColumn(c.Name, c.Type, c.Summing); !ok && !c.Key {
+			return nil, fmt.Errorf("%w, since its column %s is no sum of signed integers, and counts repeats", errNoSums, c.Name)
+		}
+	}
+	return columns, err
 }
 
 // mend adds the view's table to the others. Its insert counts once in a run of the server, and fails once the check is over.
 func (d *database) mend(ctx context.Context, v view, tables map[tableName]rows, run string) error {
-	columns, err := query[struct {
-		Name, Type   string
-		Key, Summing bool
-	}](ctx, d, `SELECT c.name AS name, type, toBool(is_in_sorting_key OR is_in_partition_key) AS key, toBool(engine = 'SummingMergeTree') AS summing
-		FROM system.columns AS c JOIN system.tables AS t ON c.database = t.database AND c.table = t.name
-		WHERE engine IN ('SummingMergeTree', 'AggregatingMergeTree') AND (c.database, c.table) IN [`+list(v.target[:])+`] ORDER BY position`)
+	columns, err := d.sumsOf(ctx, v.target)
 	if err != nil {
 		return err
-	} else if len(columns) == 0 || len(readsTable.FindAllString(v.query, 2)) != 1 || tables[v.target] != (rows{}) {
-		return errors.New("it is no SummingMergeTree or AggregatingMergeTree that one view fills from one table")
+	} else if !v.readsOneTable() || tables[v.target] != (rows{}) {
+		return errors.New("it is not filled by one view from one table")
 	}
 	var made rows
 	for i, source := range tables[v.source] {
@@ -114,10 +145,8 @@ func (d *database) mend(ctx context.Context, v view, tables map[tableName]rows, 
 			keys, values = append(keys, name), append(values, name)
 			continue
 		}
-		mended, ok := mendColumn(name, c.Type, c.Summing)
-		if values = append(values, mended.value); !ok {
-			return fmt.Errorf("its column %s is no sum of signed integers, and counts repeats", c.Name)
-		} else if mended.number == "" {
+		mended, _ := mendColumn(name, c.Type, c.Summing)
+		if values = append(values, mended.value); mended.number == "" {
 			differs = append(differs, `countIf(_weight = 0) > 0`)
 			continue
 		}

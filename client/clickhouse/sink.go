@@ -20,6 +20,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -113,6 +114,7 @@ type session struct {
 	batches atomic.Uint64
 	// known has, by token, each batch's [sending] while the session knows more than its last commit may say.
 	known sync.Map
+	turn  turn
 	// previous is this sink's last session that took over, until this one has.
 	previous *session
 	// stoodBy is set once it has found the lease to be another's.
@@ -161,6 +163,8 @@ func (s *session) hold(ctx, lasting context.Context) (err error) {
 // resume finishes what earlier sessions have committed.
 func (s *session) resume(ctx context.Context) error {
 	begun := s.log.current()
+	// One that was in its turn must end that first.
+	slices.SortStableFunc(begun.Batches, func(a, b batch) int { return len(b.Views.Blocks) - len(a.Views.Blocks) })
 	for _, b := range begun.Batches {
 		if err := s.publish(ctx, b); err != nil {
 			return err

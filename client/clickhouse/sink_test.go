@@ -28,32 +28,37 @@ func TestSessionsOnClickHouse(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "[]") }))
 	t.Cleanup(node.Close)
 	for name, test := range map[string]func(*fixture){
-		"any_reply_is_lost":                    func(f *fixture) { f.failEachWrite(0) },
-		"any_write_races_the_next_sink":        func(f *fixture) { f.failEachWrite(1) },
-		"any_write_lands_after_the_next_sink":  func(f *fixture) { f.failEachWrite(2) },
-		"one_of_many_rivals_commits":           (*fixture).rivals,
-		"a_stale_sink_needs_no_token":          (*fixture).stale,
-		"a_spent_number_is_passed_over":        (*fixture).spentNumber,
-		"a_view_fails_and_the_server_crashes":  (*fixture).failingView,
-		"a_view_is_mended_if_it_crashes":       (*fixture).crashInAView,
-		"so_is_one_of_states_if_it_crashes":    (*fixture).crashInAnAggregatingView,
-		"a_view_holds_more_as_it_crashes":      (*fixture).crashInAViewThatHoldsMore,
-		"no_insert_is_cut_short_as_it_crashes": (*fixture).crashBesideAView,
-		"an_erasure_leaves_no_key":             (*fixture).erasure,
-		"a_batch_is_staged_beside_the_last":    (*fixture).overlap,
-		"nothing_passes_an_unpublished_batch":  (*fixture).failedOverlap,
-		"lost_shards_are_forgotten":            (*fixture).lostShards,
-		"a_row_that_goes_is_the_row_that_came": (*fixture).datedView,
-		"so_it_is_if_the_feed_has_a_new_form":  (*fixture).otherForms,
-		"a_failing_view_is_made_again":         (*fixture).remadeView,
-		"a_forgotten_account_leaves_no_text":   (*fixture).forgottenText,
-		"a_views_table_is_found_as_in_26_3":    (*fixture).oddTarget,
-		"so_is_one_in_the_default_database":    (*fixture).viewInTheDefaultDatabase,
-		"no_setting_is_newer_than_26_2":        (*fixture).oldSettings,
-		"a_stop_in_a_batch_is_not_clean":       (*fixture).uncleanStop,
-		"nor_is_a_stop_before_it_is_taken_up":  (*fixture).stopBeforeTakingOver,
-		"a_rewind_keeps_a_committed_cursor":    (*fixture).rewindBesideABatch,
-		"strange_databases_are_refused":        (*fixture).refusals,
+		"any_reply_is_lost":                      func(f *fixture) { f.failEachWrite(0, 12) },
+		"any_write_races_the_next_sink":          func(f *fixture) { f.failEachWrite(1, 12) },
+		"any_write_lands_after_the_next_sink":    func(f *fixture) { f.failEachWrite(2, 12) },
+		"one_of_many_rivals_commits":             (*fixture).rivals,
+		"a_stale_sink_needs_no_token":            (*fixture).stale,
+		"a_spent_number_is_passed_over":          (*fixture).spentNumber,
+		"a_view_fails_and_the_server_crashes":    (*fixture).failingView,
+		"a_view_is_mended_if_it_crashes":         (*fixture).crashInAView,
+		"so_is_one_of_states_if_it_crashes":      (*fixture).crashInAnAggregatingView,
+		"so_are_counts_and_copies_if_it_crashes": (*fixture).crashInViewsOfHistory,
+		"another_fills_a_copy_as_it_crashes":     (*fixture).crashInASharedCopy,
+		"a_copy_gets_each_change_once":           (*fixture).failEachWriteWithACopy,
+		"a_user_may_not_see_the_parts":           (*fixture).partsDenied,
+		"no_batch_follows_a_step_in_doubt":       (*fixture).stepInDoubt,
+		"a_view_holds_more_as_it_crashes":        (*fixture).crashInAViewThatHoldsMore,
+		"no_insert_is_cut_short_as_it_crashes":   (*fixture).crashBesideAView,
+		"an_erasure_leaves_no_key":               (*fixture).erasure,
+		"a_batch_is_staged_beside_the_last":      (*fixture).overlap,
+		"nothing_passes_an_unpublished_batch":    (*fixture).failedOverlap,
+		"lost_shards_are_forgotten":              (*fixture).lostShards,
+		"a_row_that_goes_is_the_row_that_came":   (*fixture).datedView,
+		"so_it_is_if_the_feed_has_a_new_form":    (*fixture).otherForms,
+		"a_failing_view_is_made_again":           (*fixture).remadeView,
+		"a_forgotten_account_leaves_no_text":     (*fixture).forgottenText,
+		"a_views_table_is_found_as_in_26_3":      (*fixture).oddTarget,
+		"so_is_one_in_the_default_database":      (*fixture).viewInTheDefaultDatabase,
+		"no_setting_is_newer_than_26_2":          (*fixture).oldSettings,
+		"a_stop_in_a_batch_is_not_clean":         (*fixture).uncleanStop,
+		"nor_is_a_stop_before_it_is_taken_up":    (*fixture).stopBeforeTakingOver,
+		"a_rewind_keeps_a_committed_cursor":      (*fixture).rewindBesideABatch,
+		"strange_databases_are_refused":          (*fixture).refusals,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if !strings.HasSuffix(name, "crashes") {
@@ -88,7 +93,7 @@ func (f *fixture) sql(sql string) string {
 func (f *fixture) newSession() *session {
 	db, err := newDatabase(f.server.URL + "/" + f.database)
 	require.NoError(f, err)
-	return &session{db: db, Follower: &sink.Follower{Feed: client.Feed{Name: "a"}, Workers: 1, Limits: limits, Logger: slog.New(slog.DiscardHandler)}}
+	return &session{db: db, Follower: &sink.Follower{Feed: client.Feed{Name: "a"}, Workers: 1, Limits: limits, Logger: slog.New(slog.NewTextHandler(f.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))}}
 }
 
 func (f *fixture) begin(s *session) error {
@@ -162,7 +167,7 @@ func beforeWrites(s *session, call func(r *http.Request, body []byte) error) {
 
 // failEachWrite ends a session at each of its writes in turn. The next session gets the same changes in other
 // batches. The failed write takes effect before that one starts, or before its first write, or from its second on, again and again.
-func (f *fixture) failEachWrite(landsAt int) {
+func (f *fixture) failEachWrite(landsAt, writesToFail int) {
 	_, err := f.begun().db.currentRun(f.Context())
 	require.NoError(f, err)
 	for round := 0; ; round++ {
@@ -199,7 +204,7 @@ func (f *fixture) failEachWrite(landsAt int) {
 			return io.ErrUnexpectedEOF
 		})
 		if err = play(first, 3); err == nil {
-			require.Equal(f, 12, round, "the writes that were failed")
+			require.Equal(f, writesToFail, round, "the writes that were failed")
 			return
 		}
 		require.ErrorIs(f, err, io.ErrUnexpectedEOF)

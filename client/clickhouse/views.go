@@ -10,13 +10,15 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/larkfeed/atmirror/client/internal/sink"
 )
 
 // A materialized view drops a second copy of a batch by its token. But the server stores the token and the rows
 // apart, so a crash can keep either without the other, and no query shows which. Tokens are therefore
 // trusted only within one run of the server. A commit notes the run before the views are first sent a
-// batch, and another says that they have it. If the run ends in between, the views are mended (mend.go), or else the sink stops until a person has looked.
+// batch, and another says that they have it. If the run ends in between, the views are mended (mend.go and blocks.go), or else the sink stops until a person has looked.
 
 var errCheckViews = errors.New("ClickHouse restarted while your materialized views were being sent a batch, so one of them may lack it or have it twice. " +
 	"The view records is exact: compare each with it, fill those that differ again, run DROP TABLE atmirror_check_views, and start the sink")
@@ -26,6 +28,10 @@ type sending struct {
 	// Run is the server's when they were first sent any of it.
 	Run  string `json:"run,omitempty"`
 	Done bool   `json:"done,omitempty"`
+	// A batch that is sent in turn has sent the steps From to Step in that run. Blocks has, by [view.version], each table's last number before Step.
+	From   uint32           `json:"from,omitempty"`
+	Step   uint32           `json:"step,omitempty"`
+	Blocks map[string]int64 `json:"blocks,omitempty"`
 }
 
 func (s *session) sendToViews(ctx context.Context, b batch) error {
@@ -37,7 +43,10 @@ func (s *session) sendToViews(ctx context.Context, b batch) error {
 		return err
 	}
 	first := b.Views.Run == ""
-	if first {
+	dated := slices.ContainsFunc(views, func(v view) bool { return readsDates.MatchString(v.query) })
+	if b.Views.Blocks != nil || first && slices.ContainsFunc(views, func(v view) bool { return v.byBlocks }) {
+		return s.sendInTurn(ctx, b, views, dated)
+	} else if first {
 		s.known.Store(b.Token, sending{})
 		if b.Views.Run, err = s.db.currentRun(ctx); err != nil {
 			return err
@@ -45,9 +54,8 @@ func (s *session) sendToViews(ctx context.Context, b batch) error {
 			return err
 		}
 	}
-	dated := slices.ContainsFunc(views, func(v view) bool { return readsDates.MatchString(v.query) })
 	for step := range b.Steps {
-		err := s.db.insertOnce(ctx, fmt.Sprintf("%s/%d", b.Token, step), `INSERT INTO changes `+b.changes(step, dated))
+		err := s.db.insertOnce(ctx, b.stepToken(step), `INSERT INTO changes `+b.changes(step, dated))
 		if !errors.Is(err, syscall.ECONNREFUSED) {
 			s.known.Delete(b.Token)
 		}
@@ -56,10 +64,20 @@ func (s *session) sendToViews(ctx context.Context, b batch) error {
 		}
 	}
 	if !first {
-		if err := s.db.askForCheck(ctx, b, dated); err != nil {
+		if same, err := s.db.isInRun(ctx, b.Views.Run); err != nil {
 			return err
+		} else if !same {
+			if err := s.db.askForCheck(ctx, b, dated, false); err != nil {
+				return err
+			}
 		}
 	}
+	return s.commitSent(ctx, b)
+}
+
+func (b batch) stepToken(step uint32) string { return fmt.Sprintf("%s/%d", b.Token, step) }
+
+func (s *session) commitSent(ctx context.Context, b batch) (err error) {
 	b.Views = sending{Done: true}
 	s.known.Store(b.Token, b.Views)
 	if err = s.commitSending(ctx, b); err == nil {
@@ -81,13 +99,13 @@ func (b batch) changes(step uint32, dated bool) string {
 		going += fmt.Sprintf(` AND (record = '' OR (%[1]s) IN (
 			SELECT %[1]s FROM atmirror_records PREWHERE cbor != '' WHERE (%[1]s) IN (%[2]s) UNION ALL SELECT %[1]s %[3]s AND cbor != ''))`, key, going, b.rows())
 	}
-	return fmt.Sprintf(`SELECT did, collection, rkey, untuple(if(sign = -1 AND held, came, (%[2]s))), sign
-		FROM (SELECT * %[3]s) AS sent LEFT JOIN (
+	return fmt.Sprintf(`SELECT did, collection, rkey, row.1 AS cid, row.2 AS record, row.3 AS cbor, row.4 AS rev, row.5 AS arrived_at, sign FROM (
+		SELECT %[1]s, if(sign = -1 AND held, came, (%[2]s)) AS row, sign FROM (SELECT * %[3]s) AS sent LEFT JOIN (
 			SELECT %[1]s, NOT argMax(deleted, version) AS held, argMax((%[2]s), version) AS came FROM (
 				SELECT %[1]s, %[2]s, deleted, version FROM atmirror_records PREWHERE (%[1]s) IN (%[4]s) AND version < %[5]d
 				UNION ALL
 				SELECT %[1]s, %[2]s, sign = -1 AS deleted, %[6]s AS version %[7]s AND sign != 0 AND step < %[8]d AND (%[1]s) IN (%[4]s))
-			GROUP BY %[1]s) AS earlier USING (%[1]s)`,
+			GROUP BY %[1]s) AS earlier USING (%[1]s))`,
 		key, `cid, record, cbor, rev, arrived_at`, b.records(step), going, firstVersion(b.Commit), b.version(), b.rows(), step)
 }
 
@@ -115,12 +133,20 @@ func (d *database) currentRun(ctx context.Context) (string, error) {
 	return run.Name, err
 }
 
-// askForCheck keeps a batch's changes, unless the server is still in the run in which they were first sent.
-func (d *database) askForCheck(ctx context.Context, b batch, dated bool) error {
-	if same, err := d.has(ctx, `FROM atmirror_run WHERE name = `+literal(b.Views.Run)); err != nil || same {
-		return err
+func (d *database) isInRun(ctx context.Context, run string) (bool, error) {
+	return d.has(ctx, `FROM atmirror_run WHERE name = `+literal(run))
+}
+
+// onlySums is the comment of atmirror_check_views while [session.settleStep] has dealt with all of its batches.
+var onlySums = errCheckViews.Error() + ". The tables that count or copy rows straight from changes are whole"
+
+// askForCheck keeps the changes of a batch that a restart has cut short.
+func (d *database) askForCheck(ctx context.Context, b batch, dated, settled bool) error {
+	const create = `CREATE TABLE IF NOT EXISTS atmirror_check_views AS changes ENGINE = MergeTree ORDER BY () SETTINGS ` + durable + ` COMMENT `
+	statements := []string{create + literal(onlySums)}
+	if comment := literal(errCheckViews.Error()); !settled {
+		statements = []string{create + comment, `ALTER TABLE atmirror_check_views MODIFY COMMENT ` + comment}
 	}
-	statements := []string{`CREATE TABLE IF NOT EXISTS atmirror_check_views AS changes ENGINE = MergeTree ORDER BY () SETTINGS ` + durable + ` COMMENT ` + literal(errCheckViews.Error())}
 	for step := range b.Steps {
 		statements = append(statements, `INSERT INTO atmirror_check_views `+b.changes(step, dated))
 	}
@@ -129,18 +155,20 @@ func (d *database) askForCheck(ctx context.Context, b batch, dated bool) error {
 
 // prepareViews makes the tables that materialized views fill from changes, however
 // indirectly, remember tokens and sync their files. It returns the views, each after the one that fills its source.
-func (s *session) prepareViews(ctx context.Context) (views []view, _ error) {
+func (s *session) prepareViews(ctx context.Context) (views []view, err error) {
 	type table struct {
 		Database, Name, UUID, Engine, Settings, Query, Statement string
 		Feeds                                                    [][]string // databases and names
 
 		TargetDatabase string `json:"target_database"`
 		Target         string `json:"target_table"`
+		PartitionKey   string `json:"partition_key"`
 	}
+	tables := map[tableName]table{}
 	seen, fedBy := map[string]bool{}, map[tableName]tableName{}
 	for names := []string{`(currentDatabase(), 'changes')`}; len(names) > 0; {
 		found, err := query[table](ctx, s.db, `
-			SELECT database, name, uuid, engine, engine_full AS settings, as_select AS query, create_table_query AS statement,
+			SELECT database, name, uuid, partition_key, engine, engine_full AS settings, as_select AS query, create_table_query AS statement,
 				arrayMap((d, t) -> [d, t], dependencies_database, dependencies_table) AS feeds, COLUMNS('^target_(database|table)$')
 			FROM system.tables WHERE (database, name) IN [`+strings.Join(names, ", ")+`]`)
 		if err != nil {
@@ -151,13 +179,13 @@ func (s *session) prepareViews(ctx context.Context) (views []view, _ error) {
 		names = nil
 		for _, t := range found {
 			own := tableName{t.Database, t.Name}
-			if t.Target != "" {
+			if tables[own] = t; t.Target != "" {
 				t.Feeds = append(t.Feeds, []string{t.TargetDatabase, t.Target})
 			} else if t.Engine == "MaterializedView" {
 				t.Feeds = append(t.Feeds, targetOf(t.Statement, t.Database, t.Name, t.UUID))
 			}
 			if t.Engine == "MaterializedView" {
-				views = append(views, view{t.Query, fedBy[own], tableName(t.Feeds[len(t.Feeds)-1])})
+				views = append(views, view{query: t.Query, source: fedBy[own], target: tableName(t.Feeds[len(t.Feeds)-1]), version: t.UUID})
 			}
 			for _, fed := range t.Feeds {
 				fedBy[tableName(fed)] = own
@@ -165,15 +193,32 @@ func (s *session) prepareViews(ctx context.Context) (views []view, _ error) {
 					seen[name], names = true, append(names, name)
 				}
 			}
-			const needed = durable + ", " + remembersTokens
-			lacks := slices.ContainsFunc(strings.Split(needed, ", "), func(setting string) bool { return !strings.Contains(t.Settings, setting) })
-			if lacks && strings.HasSuffix(t.Engine, "MergeTree") {
-				s.Logger.Info("the sink changes the settings of a materialized view's table, so that it counts each change once", "table", t.Name, "settings", needed)
-				if err := s.db.exec(ctx, `ALTER TABLE `+identifier(t.Database)+`.`+identifier(t.Name)+` MODIFY SETTING `+needed); err != nil {
+			if strings.HasSuffix(t.Engine, "MergeTree") {
+				if err := s.require(ctx, own, t.Settings, durable+", "+remembersTokens); err != nil {
 					return nil, err
 				}
 			}
 		}
 	}
+	for i := range views {
+		v, t := &views[i], tables[views[i].target]
+		v.partitionKey, v.version = t.PartitionKey, fmt.Sprintf("%x", xxhash.Sum64String(v.version+t.UUID+v.query))
+		// Rows that are put into a table go on to its own views, which may have them.
+		alone := v.source == tableName{s.db.name, "changes"} && len(t.Feeds) == 0 && v.readsOneTable()
+		if alone && isLocalMergeTree.MatchString(t.Engine) {
+			if v.byBlocks, err = s.prepareBlocks(ctx, v.target, t.Engine, t.Settings); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return views, nil
+}
+
+// require gives a table some settings, unless it has them.
+func (s *session) require(ctx context.Context, table tableName, has, needed string) error {
+	if !slices.ContainsFunc(strings.Split(needed, ", "), func(setting string) bool { return !strings.Contains(has, setting) }) {
+		return nil
+	}
+	s.Logger.Info("the sink changes the settings of a materialized view's table, so that it counts each change once", "table", table[1], "settings", needed)
+	return s.db.exec(ctx, `ALTER TABLE `+table.String()+` MODIFY SETTING `+needed)
 }
