@@ -445,6 +445,8 @@ func damageEachEighth(t *testing.T, suffix string, mustStart int32) {
 			w.converge()
 			file := w.flipAt(suffix, eighths)
 			derived := suffix != ofPages && inDerivedBlock(t, file, eighths)
+			info, err := os.Stat(file)
+			require.NoError(t, err)
 			scrubbing(&w.cfg)
 			node, err := Start(t.Context(), w.cfg)
 			if err != nil {
@@ -461,9 +463,30 @@ func damageEachEighth(t *testing.T, suffix string, mustStart int32) {
 				w.sound()
 				return
 			}
+			if suffix == ofPages && w.mergesAway(file, uint32(info.Size()*int64(eighths)/8)) {
+				w.sound()
+				return
+			}
 			w.reportsDamageAndAnswersRightly()
 		})
 	}
+}
+
+// mergesAway waits until damage is reported, or else reports true once no row names a byte of a file.
+// A merge does not read a stage's index of pages, and may end the stage before anything else has.
+func (w *world) mergesAway(file string, at uint32) (gone bool) {
+	w.eventually(func() error {
+		it, err := w.node.db.NewIter(nil)
+		require.NoError(w.t, err)
+		gone = true
+		for ok := it.First(); ok && gone; ok = it.Next() {
+			r, is := bulk.RefOf(it.Key(), it.Value())
+			gone = !is || !strings.HasPrefix(filepath.Base(file), fmt.Sprintf("%06d-", r.File)) || at < r.Offset || at >= r.Offset+r.Len
+		}
+		require.NoError(w.t, it.Close())
+		return unless(gone || len(w.node.Stats().Scrub.Damage) > 0, "no damage is reported")
+	})
+	return gone
 }
 
 // The middle of a table of one shard is among the app's rows, which a node does not need to start.
