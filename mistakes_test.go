@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
+	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/testenv/mirrortest"
 	"github.com/larkfeed/atmirror/sim"
 )
@@ -90,6 +91,15 @@ func TestAUsersOwnFilesAreLeftAlone(t *testing.T) {
 	for _, file := range slices.Concat(first, later, []string{"data/2024.log"}) {
 		require.Equal(t, "mine", left[file], file)
 	}
+}
+
+// harm-5.
+func TestALaterFileThatIsNamedLikeANodesOwnIsLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, startIn(t, dir))
+	putFiles(t, dir, "data/20270110.log")
+	_ = startIn(t, dir) // It may refuse.
+	testenv.ExpectFailure(t, func(a assert.TestingT) { assert.Equal(a, "mine", contentsOf(t, dir)["data/20270110.log"]) })
 }
 
 // lineCounter counts the log lines that hold a text.

@@ -13,6 +13,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 ## The stream
 
 - [Knowing that the stream lost something](stream-loss.md)
+- [When a served repo may be fetched](waiting-before-a-fetch.md)
 - [The stream reader's CPU goes to waking up](stream-cpu.md)
 - [Scale out: one node reads the relay, from four nodes up](scale-out.md)
 - [Scale out past one connection: several relays, each with its own reader](several-relays.md)
@@ -137,6 +138,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 
 ## Consumers and outlets
 
+- [What a reader of the lake can rely on](lake-readers.md)
 - [One change log, and consumers as positions](change-log.md)
 - [The feed: binary in the log, JSON at read time](feed.md)
 - [The feed with many shards](feed-at-many-shards.md)

@@ -7,12 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror"
 	"github.com/larkfeed/atmirror/internal/query"
 	api "github.com/larkfeed/atmirror/internal/server"
 	"github.com/larkfeed/atmirror/internal/staleness"
+	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/sim"
 	"github.com/larkfeed/atmirror/sim/scenario"
 )
@@ -230,5 +232,27 @@ func TestUnstreamedChild(t *testing.T) {
 		require.Contains(t, w.awaitAlert("CommitsMissed", 90*time.Second), w.world.Hosts()[0].URL)
 		require.False(t, w.freshness().Live)
 		w.awaitHealth()
+	})
+}
+
+func TestMostHostsUnheardSeeds(t *testing.T) { playUnlessShort(t, "TestMostHostsUnheardChild") }
+
+// TestMostHostsUnheardChild is record-10: the relay and three hosts of four are down, and the last one's own stream works.
+func TestMostHostsUnheardChild(t *testing.T) {
+	inBubble(t, func(ctx context.Context, t *testing.T) {
+		w := startWatched(ctx, t, 1, true)
+		w.awaitHealth()
+		time.Sleep(30 * time.Second)
+		for _, host := range []string{"0", "1", "2"} {
+			w.fault(sim.Fault{Kind: "host-down", Host: host})
+		}
+		w.fault(sim.Fault{Kind: "relay-down"})
+		time.Sleep(70 * time.Second)
+		live := false
+		for range 10 {
+			time.Sleep(time.Second)
+			live = live || w.freshness().Live
+		}
+		testenv.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, live) })
 	})
 }
