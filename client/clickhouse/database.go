@@ -160,9 +160,10 @@ func (d *database) post(ctx context.Context, own url.Values, body []byte) ([]byt
 		return text, nil
 	}
 	err = fmt.Errorf("ClickHouse at %s: %s: %s", d.server.Host, resp.Status, bytes.TrimSpace(text[:min(len(text), maxErrorText)]))
-	if code == unknownSetting {
+	switch code {
+	case unknownSetting:
 		err = fmt.Errorf("the sink needs ClickHouse 26.2 or later: %w", err)
-	} else if code == accessDenied {
+	case accessDenied:
 		err = fmt.Errorf("%w: %w", errDenied, err)
 	}
 	// A reply without a code is a proxy's.
