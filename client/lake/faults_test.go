@@ -89,17 +89,21 @@ func TestOfTwoThatWriteOneManifestOnlyTheLastGoesOn(t *testing.T) {
 func TestTheFilesOfAReplacedManifestStayForItsQueries(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	stray := folder(dir).path(fileName(recordsDir, idleSession(t, dir).term, 1))
-	require.NoError(t, os.WriteFile(stray, nil, 0o600))
-	s := idleSession(t, dir)
+	earlier, s := idleSession(t, dir), idleSession(t, dir)
+	require.NoError(t, s.commit(s.ctx, func(*manifest) {}))
+	// The second is of a rival that took that manifest's number for its term, and lost.
+	stray, later := folder(dir).path(fileName(recordsDir, earlier.term, 1)), folder(dir).path(fileName(recordsDir, s.term+1, 1))
+	require.NoError(t, errors.Join(os.WriteFile(stray, nil, 0o600), os.WriteFile(later, nil, 0o600)))
 	s.store = racy{folder(dir), func(string) {}}
 	for range 2 {
 		require.NoError(t, s.sweep(0))
 		require.FileExists(t, stray)
+		require.FileExists(t, later)
 	}
 	s.Keep = 0
 	require.NoError(t, s.sweep(0))
 	require.NoFileExists(t, stray)
+	require.NoFileExists(t, later)
 }
 
 type afterClaim struct {

@@ -26,7 +26,7 @@ func (s *session) keepSweeping() {
 }
 
 // sweep deletes the manifests before a number, and the files that nobody needs. It is safe
-// also if the session has been overtaken: a successor uses no file of this term that this session does not.
+// also if the session has been overtaken: a successor has a term above its last manifest, and uses no other file that this session does not.
 func (s *session) sweep(before int64) error {
 	earlier, now := s.state.Load(), time.Now()
 	names, err := s.listAll(s.ctx)
@@ -63,11 +63,11 @@ func (s *session) sweep(before int64) error {
 		}
 		term, ok := termOf(name)
 		at, retired := m.Retired[name]
-		if !ok || term > s.term || needed[strings.TrimSuffix(name, partial)] {
+		if !ok || term > m.Number || needed[strings.TrimSuffix(name, partial)] {
 			return true
 		} else if retired {
 			return !at.Before(horizon)
-		} else if term < s.term && s.store.mayReplace() { // A query may have begun on a manifest that has been replaced.
+		} else if term != s.term && s.store.mayReplace() { // A query may have begun on a manifest that has been replaced.
 			strays = append(strays, file{Name: name})
 			return true
 		}
