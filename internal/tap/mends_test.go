@@ -297,6 +297,20 @@ func TestADoubtRunsFromWhenTheSecondCopyHasBeenWritten(t *testing.T) {
 	})
 }
 
+func TestTheLastHubsAckDoesNotEndTheDoubtOfThisOnesCopy(t *testing.T) {
+	eachVersion(t, func(t *testing.T, stores bool) {
+		m := newMirror(t, stores)
+		m.do(alice, "create old")
+		m.after(0)
+		m.do(alice, "create a", "delete a")
+		m.move(m.saved())
+		m.now = m.now.Add(defaultAckTimeout / 2)
+		require.Equal(t, []string{"create a", "delete a"}, m.after(0))
+		require.Empty(t, m.after(defaultAckTimeout))
+		require.Equal(t, []string{"delete a"}, m.after(leaseFor))
+	})
+}
+
 func TestNoShardIsReadWhileTooManyDoubtsAwaitTheStore(t *testing.T) {
 	m := newMirror(t, true)
 	m.move([]uint64{0})

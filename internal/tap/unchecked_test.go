@@ -171,10 +171,11 @@ func TestMovesDoNotProlongAHandlesHoldOnTheLog(t *testing.T) {
 	r := newMirror(t, true)
 	r.shard.Edit(alice, func(_ changelog.Update, s *actor.State) { s.Handle = "a.example.com" })
 	r.do(alice, "create a")
-	for range 8 {
+	for range 4 {
 		r.move(r.saved())
+		r.queue.checkPatience = 15 * time.Second
 		r.after(0)
-		r.after(checkPatience / 7)
+		r.after(8 * time.Second)
 	}
 	require.Greater(t, r.saved()[0], r.logs[0][0].Slot)
 }
