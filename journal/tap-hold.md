@@ -1,5 +1,7 @@
 # Tap: holding back, in place of mending
 
+[Mends](tap-mends.md) have replaced this design.
+
 ## The problem
 
 An event that goes out twice can be applied last by whoever had the other copy. If the record's delete came in between, the app keeps a deleted post.

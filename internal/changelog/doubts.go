@@ -19,6 +19,8 @@ const (
 	saidAtOnce = 1024
 	// damagedWait is how long a doubt waits again if its repo cannot be read.
 	damagedWait = time.Minute
+	// hiddenWait is how often it is asked whether a hidden account is shown.
+	hiddenWait = 5 * time.Minute
 	// clockSlack is how far ahead of the date a doubt may have been stored. Beyond that it begins its wait anew.
 	clockSlack = 10 * time.Second
 )
@@ -58,9 +60,15 @@ func (cs *Consumers) Doubt(u Update, in []store.Doubt) (more bool, _ error) {
 			wait(d)
 		case k.At > PositionAt(u.Now):
 			wait(d)
+		case d.Hidden && s.Loaded() && !s.Active():
+			wait(d)
 		default:
+			d.Hidden = s.Loaded() && !s.Active() && slices.ContainsFunc(d.Said, concernsRecords)
 			notify(u, c.ID, mendNotice)
 			u.PutDoubt(c.ID, store.DoubtKey{Mend: true, At: log.Head}, d)
+			if d.Wait = hiddenWait; d.Hidden {
+				wait(d)
+			}
 		}
 		room -= len(d.Said)
 		return room > 0
@@ -70,6 +78,8 @@ func (cs *Consumers) Doubt(u Update, in []store.Doubt) (more bool, _ error) {
 	}
 	return room <= 0, err
 }
+
+func concernsRecords(s store.Said) bool { return s.Path != "" || s.Status == actor.Deleted }
 
 // dueDoubts calls fn for those that have waited, those that a fast clock has dated, and those whose mends are acked, until it returns false.
 func dueDoubts(v store.View, consumer uint32, ack Position, now time.Time, fn func(store.DoubtKey, store.Doubt) bool) error {

@@ -87,12 +87,15 @@ func (r *reader) takeMend(e *Entry) error {
 		}
 		head := p.head
 		head.Kind, head.Since = MendRecords, head.Rev
-		return r.send(head, e.At, r.mendedRecords(p, records), fromCopy)
+		return r.send(head, e.At, r.mendedRecords(p, records, d.Hidden), fromCopy)
 	}
 	if wipe {
 		if err := r.mendIdentity(deletion, e.At, []store.Said{{Undone: true}}); err != nil {
 			return err
 		}
+	}
+	if d.Hidden {
+		return r.mendIdentity(p.head, e.At, []store.Said{{Undone: true}})
 	}
 	return r.send(p.head, e.At, r.records(p), fromCopy) // It is back, and an old copy of its deletion may have taken all.
 }
@@ -141,7 +144,7 @@ func (r *reader) mendIdentity(head Part, at uint64, said []store.Said) error {
 }
 
 // mendedRecords yields, from the page's path on, those that are not as their events said.
-func (r *reader) mendedRecords(p *past, said []store.Said) opSeq {
+func (r *reader) mendedRecords(p *past, said []store.Said, onlyDeletes bool) opSeq {
 	slices.SortStableFunc(said, func(a, b store.Said) int { return strings.Compare(a.Path, b.Path) })
 	from := r.Page.Path
 	return func(yield func(*rawOp, error) bool) {
@@ -168,7 +171,7 @@ func (r *reader) mendedRecords(p *past, said []store.Said) opSeq {
 			if op.action == atp.Update && s.Sum == 0 {
 				op.action = atp.Create
 			}
-			if s.Undone || s.Sum != sum {
+			if (s.Undone || s.Sum != sum) && (op.action == atp.Delete || !onlyDeletes) {
 				if sent = s.Path; !yield(op, nil) {
 					return
 				}

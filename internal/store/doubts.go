@@ -16,6 +16,8 @@ type Doubt struct {
 	Said []Said `cbor:"2,keyasint"`
 	// Wait is how long it was to wait when it was stored.
 	Wait time.Duration `cbor:"3,keyasint,omitempty"`
+	// Hidden is set if the account was hidden as it got a mend, which then has no record's content. A copy waits for it to be shown.
+	Hidden bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Said is what one event told the app.

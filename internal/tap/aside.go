@@ -2,6 +2,7 @@ package tap
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -13,6 +14,8 @@ const (
 	asideAfter = 5 * time.Minute
 	// asideStrikes is how often it must time out while other events are acked.
 	asideStrikes = 2
+	// shortTry is for the events that have waited behind it.
+	shortTry = time.Second
 	// mendAgainAfter is the wait of a mend that is set aside.
 	mendAgainAfter = time.Hour
 )
@@ -27,21 +30,44 @@ func (q *queue) setAsideLocked(r *run) bool {
 	if q.ackedAt.After(r.sentAt) && r.strikes < asideStrikes {
 		r.strikes++
 	}
-	if r.strikes < asideStrikes || q.now().Sub(r.since) < q.asideAfter || !q.ledger.stores() {
+	if r.strikes < asideStrikes || !r.mend && q.now().Sub(r.since) < q.asideAfter || !q.ledger.stores() {
 		return false
+	} else if r.mend {
+		q.oweMendLocked(r, max(q.doubtFor, mendAgainAfter))
+	} else {
+		q.oweMendLocked(r, q.doubtFor)
 	}
-	wait := q.doubtFor
-	if r.mend {
-		wait = max(wait, mendAgainAfter)
+	return true
+}
+
+// hurryLocked sets a run aside after one short try, if it has waited behind one that was set aside. With
+// five minutes each, a repo's events could fail for longer than the log lasts. None is skipped, since the next hub would send it late.
+func (q *queue) hurryLocked(r *run) {
+	if r.state == sent && q.now().Sub(r.sentAt) >= shortTry && q.ackedAt.After(r.sentAt) && (r.posted || !r.client.posts) && !r.client.gone && q.repoQueues[r.did].failing {
+		q.oweMendLocked(r, q.doubtFor)
 	}
+}
+
+// oweMendLocked finishes a run. The saved position stays where it is until its doubt is stored. A backfill's positions lie inside one entry of the log.
+func (q *queue) oweMendLocked(r *run, wait time.Duration) {
 	for _, frame := range r.events {
 		if frame != nil {
 			_, said := parseEvent(frameEvent(frame))
 			said.Undone = true
-			q.ledger.add(r.shard, doubt{r.did, said, q.now().Add(wait), r.at})
+			q.ledger.add(r.shard, doubt{r.did, said, q.now().Add(wait), 0})
 		}
 	}
 	q.unacked -= r.left
+	q.repoQueues[r.did].failing = true
 	q.leaveLocked(r)
-	return true
+}
+
+// supersedeLocked drops the mends of an identity that wait ahead of a later one. Each failed try of an event calls for its own.
+func (q *queue) supersedeLocked(l *repoQueue) {
+	l.waiting = slices.DeleteFunc(l.waiting, func(r *run) bool {
+		if r.mend && r.identity && !r.deletion && r.settles == 0 {
+			q.discardLocked(r)
+		}
+		return r.state == done
+	})
 }

@@ -55,3 +55,54 @@ func (m *mirror) liveKeysOf(did string) (keys []string) {
 	}
 	return keys
 }
+
+// failOn has bob write, and acks all but some events, for so many minutes.
+func (m *mirror) failOn(minutes int, fails func(wireEvent) bool, each func()) {
+	for range 30 * minutes {
+		m.do("did:web:bob.test", fmt.Sprint([]string{"create", "delete"}[len(m.shard.Records("did:web:bob.test"))], " a"))
+		m.read(0, 1<<30)
+		for events := m.take(m.client); len(events) > 0; events = m.take(m.client) {
+			m.now = m.now.Add(time.Millisecond)
+			for _, e := range events {
+				if !fails(e) {
+					m.queue.ack([]uint64{e.ID})
+				}
+			}
+		}
+		m.queue.sweep(time.Time{})
+		m.now = m.now.Add(2 * time.Second)
+		m.queue.sweep(m.now.Add(-time.Minute))
+		each()
+		m.storeDoubts()
+	}
+}
+
+func TestManyFailingEventsOfARepoHoldTheSavedPositionLittleLongerThanOne(t *testing.T) {
+	m := newMirror(t, true)
+	for i := range 50 {
+		m.do(alice, fmt.Sprint("create poison", i))
+	}
+	end, pinned := m.ends[0], false
+	m.failOn(9, func(e wireEvent) bool { return e.Record != nil && e.Record.DID == alice }, func() {
+		pinned = pinned || m.queue.doubtedFrom(0) == 0
+	})
+	require.True(t, pinned, "nothing is saved until they are stored")
+	require.GreaterOrEqual(t, m.saved()[0], end)
+}
+
+func TestTheMendsOfAFailingIdentityEventDoNotPileUpBeforeADelete(t *testing.T) {
+	m, deleted := newMirror(t, true), false
+	m.do(alice, "create a")
+	event := m.drain()[0].text
+	m.do(alice, "active")
+	for range 30 {
+		m.ledger.report([]byte(event), m.now, true)
+		m.storeDoubts()
+	}
+	m.do(alice, "delete a")
+	m.failOn(10, func(e wireEvent) bool {
+		deleted = deleted || e.brief() == "delete a"
+		return e.Identity != nil && e.Identity.DID == alice
+	}, func() {})
+	require.True(t, deleted)
+}

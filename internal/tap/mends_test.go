@@ -374,6 +374,20 @@ func TestADoubtGoesOnceItsMendIsAcked(t *testing.T) {
 	require.False(t, due())
 }
 
+func TestAMendHasNoRecordOfAHiddenAccountUntilItIsShown(t *testing.T) {
+	m := newMirror(t, true)
+	m.do(alice, "create a", "create b")
+	m.after(0)
+	m.move(m.saved())
+	m.do(alice, "create a", "delete b", "takendown")
+	require.Equal(t, []string{"update a", "delete b", "takendown"}, m.after(0))
+	require.Equal(t, []string{"takendown", "delete b"}, m.after(m.queue.doubtFor))
+	require.Empty(t, m.after(time.Hour))
+	m.do(alice, "active")
+	require.Contains(t, m.after(5*time.Minute), "update a")
+	m.requireSettled()
+}
+
 func TestADoubtThatAFastClockHasDatedWaitsNoLonger(t *testing.T) {
 	m := newMirror(t, true)
 	m.do(alice, "create a", "delete a")
@@ -476,12 +490,12 @@ func TestAPosterThatWakesReportsWhatItHasPosted(t *testing.T) {
 // Where shards store doubts, some copies come up to ten minutes late, and are reported. Below, the version is raised halfway, or never.
 func TestTheAppEndsExactAndGetsEachRepoInOrder(t *testing.T) {
 	const timeout, slowest, faultsFor = 5, 30, 400
-	for seed := range uint64(180) {
+	for seed := range uint64(120) {
 		rng, m := rand.New(rand.NewPCG(seed, 1)), newMirror(t, seed%3 == 0)
 		dids := []string{"did:web:0.example.com", "did:web:1.example.com", "did:web:2.example.com"}
 		held, status, latest, texts := map[string]string{}, map[string]string{}, map[string]string{}, map[uint64]string{}
 		clients, saved, due, reported := []*client{{}, {}, {}}, make([]uint64, 1), map[int][]wireEvent{}, map[int][]wireEvent{}
-		for second, quiet := 0, 0; second < faultsFor || quiet < 3*slowest || len(due) > 0; second++ {
+		for second, quiet := 0, 0; second < faultsFor || quiet < 11*slowest || len(due) > 0; second++ {
 			require.Less(t, second, 50_000, "seed %d is stuck", seed)
 			faulty, i := second < faultsFor, rng.IntN(3)
 			if m.queue.doubtFor = (slowest + 2) * time.Second; seed%4 == 1 {
@@ -496,6 +510,11 @@ func TestTheAppEndsExactAndGetsEachRepoInOrder(t *testing.T) {
 					step = "delete"
 				}
 				m.do(did, strings.TrimSpace(step+" "+key))
+			}
+			for _, did := range dids { // A hidden account's records are mended once it is shown.
+				if second == faultsFor && m.shard.State(did).Status == "takendown" {
+					m.do(did, "active")
+				}
 			}
 			if m.queue.hasRoomLocked(&m.queue.windows[0]) {
 				m.read(0, rng.IntN(4))

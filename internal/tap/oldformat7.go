@@ -2,6 +2,7 @@ package tap
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 )
@@ -206,7 +207,8 @@ func (q *queue) sweepRepeatsLocked(w *window) {
 	if !m.whole.until.IsZero() && !now.Before(m.whole.until) {
 		m.replays, q.due = true, true
 	}
-	for did, kept := range m.repos {
+	for _, did := range slices.Sorted(maps.Keys(m.repos)) {
+		kept := m.repos[did]
 		for _, r := range kept.runs {
 			m.pin(r.at)
 		}

@@ -81,6 +81,7 @@ func (o *outbox) take() *delivery {
 		} else if r, _ := o.unackedLocked(d.id); r == nil {
 			o.forgetLocked(d) // It has been shed.
 		} else {
+			r.posted = true
 			o.work.Signal() // A run wakes one taker, however many events it has.
 			return d
 		}

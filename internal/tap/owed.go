@@ -151,7 +151,7 @@ func (q *queue) takeOwedLocked(r *renderer, stored owedCheck) {
 	switch unsaved := w.owed.unsaved[stored.Slot]; {
 	case other != nil && other.slot == stored.Slot:
 		other.stored = true
-	case unsaved != nil && unsaved.DID == "", w.hasVerdict(stored.Slot):
+	case unsaved != nil && unsaved.DID == "", w.verdict(stored.Slot) != nil:
 	case stored.Handle == "" || other != nil && other.run().at >= stored.At:
 		w.owed.settle(stored.Slot)
 	case other != nil && !other.loose: // The log is being read from before it.
@@ -163,15 +163,15 @@ func (q *queue) takeOwedLocked(r *renderer, stored owedCheck) {
 	}
 }
 
-// hasVerdict reports whether the event of a stored check awaits its ack.
-func (w *window) hasVerdict(slot uint64) bool {
+// verdict returns the event of a stored check, if that awaits its ack.
+func (w *window) verdict(slot uint64) *run {
 	at, _ := slices.BinarySearchFunc(w.runs, &run{first: slot - slotVerified}, bySlot)
 	for ; at < len(w.runs) && w.runs[at].first <= slot; at++ {
 		if r := w.runs[at]; r.settles == slot && r.state != done {
-			return true
+			return r
 		}
 	}
-	return false
+	return nil
 }
 
 // owedCheck makes the same events as the check had at first. They follow all that has been read up to a position.

@@ -59,6 +59,7 @@ type run struct {
 	sentAt  time.Time
 	since   time.Time // when it was first sent
 	late    bool      // it has timed out
+	posted  bool      // to a webhook, at least in part
 	strikes uint8     // how often, while other events were acked
 	end     uint64    // among the bytes that the client has taken
 }
@@ -97,6 +98,7 @@ type repoQueue struct {
 	group    uint64
 	open     int // runs of group that are ready or sent
 	waiting  []*run
+	failing  bool  // a run has been set aside, since it last had none
 	shed     bool  // its later runs are dropped, for as long as the queue lasts
 	shedFrom point // the first of those
 }
@@ -202,6 +204,9 @@ func (q *queue) add(shard int, p page) {
 	}
 	claims := p.claims
 	for _, c := range claims {
+		if r := w.verdict(c.slot); r != nil { // The log is being read from before it, so the app is owed the verdict once more.
+			r.settles = 0
+		}
 		if older := q.checking[c.did]; older != nil && older.handle == c.handle && older.wasVerified {
 			c.wasVerified = true
 		}
@@ -238,6 +243,9 @@ func (q *queue) enterLocked(r *run) {
 	if l.shed {
 		q.dropLocked(r)
 	} else {
+		if r.mend && r.identity {
+			q.supersedeLocked(l)
+		}
 		r.state, l.waiting = waiting, append(l.waiting, r)
 		q.releaseLocked(r.did, l)
 	}
@@ -404,7 +412,7 @@ func (q *queue) sweep(deadline time.Time) (acked []uint64, late string) {
 			if r.state == sent && r.client.hasYetToReach(r) {
 				r.sentAt = q.now()
 			}
-			if r.state == sent && (r.client.gone || r.sentAt.Before(deadline)) {
+			if q.hurryLocked(r); r.state == sent && (r.client.gone || r.sentAt.Before(deadline)) {
 				if !r.client.gone || r.since.Before(deadline) { // It may be what ends each connection.
 					late, r.late = r.did, true
 				}
