@@ -146,6 +146,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [A resumed consumer gets every repo again](resumed-consumers.md)
 - [Tap's channel on top of the feed](tap.md)
 - [Tap: holding back, in place of mending](tap-hold.md)
+- [Tap: mends from the log, in place of holding back](tap-mends.md)
 - [Tap: clients that read ahead, and many failing repos](tap-timeouts.md)
 - [Tap: checks of handles are stored](stored-handle-checks.md)
 - [Tap's webhooks, from a cluster](webhooks.md)

@@ -494,7 +494,7 @@ func TestTheAppEndsExactAndGetsEachRepoInOrder(t *testing.T) {
 		rng, m := rand.New(rand.NewPCG(seed, 1)), newMirror(t, seed%3 == 0)
 		dids := []string{"did:web:0.example.com", "did:web:1.example.com", "did:web:2.example.com"}
 		held, status, latest, texts := map[string]string{}, map[string]string{}, map[string]string{}, map[uint64]string{}
-		clients, saved, due, reported := []*client{{}, {}, {}}, make([]uint64, 1), map[int][]wireEvent{}, map[int][]wireEvent{}
+		clients, due, reported := []*client{{}, {}, {}}, map[int][]wireEvent{}, map[int][]wireEvent{}
 		for second, quiet := 0, 0; second < faultsFor || quiet < 11*slowest || len(due) > 0; second++ {
 			require.Less(t, second, 50_000, "seed %d is stuck", seed)
 			faulty, i := second < faultsFor, rng.IntN(3)
@@ -553,7 +553,8 @@ func TestTheAppEndsExactAndGetsEachRepoInOrder(t *testing.T) {
 			if m.now = m.now.Add(time.Second); rng.IntN(3) == 0 {
 				m.storeDoubts()
 			}
-			if saved, _ = m.sweep(m.now.Add(-timeout * time.Second)); slices.Equal(saved, m.ends) {
+			saved, _ := m.sweep(m.now.Add(-timeout * time.Second))
+			if slices.Equal(saved, m.ends) {
 				quiet++
 			}
 			switch n := rng.IntN(150); {
