@@ -48,6 +48,7 @@ At version 7 nothing can be stored. The hub sends at once and in order too, and 
 - That one timeout after a move is enough. An ack for the last hub's copy is taken for the new one's, which may be applied later still. Each such ack now prolongs the time.
 - That a repeat of version 7 can go ahead of whatever waits. An event that was ready, and not yet sent, was then undone by it.
 - That a failing repo's waiting events can become mends unsent. After a move they first came behind later revisions. Each now gets one short try.
+- That a late `handle.invalid` needs no mend, which would end those of an invalid handle. It can undo a verdict, so a connection now asks for one for each account.
 - That a position of the log can hold the saved one back. A backfill's positions lie inside one entry.
 
 ## Costs
@@ -61,6 +62,7 @@ At version 7 nothing can be stored. The hub sends at once and in order too, and 
 
 - A node that is killed between a late write and storing its doubt tells nobody. No check can be one step with the write.
 - A webhook that takes longer than its timeout, after a request that has been given up, cannot be told from one that has dropped it.
+- Moves that come more often than every five minutes keep a failing event from being set aside.
 - A shard whose clock jumps forward mends too early.
 - **tap-7** stays. The lost writes are unknown, so nothing can name the records to mend, and Tap's protocol replaces a repo only by calling the account deleted.
 - **tap-10** stays. A repo's events could go together only by giving up their order across clients and requests, which ranks higher. Its 50 s were 114,000 events of two repos.

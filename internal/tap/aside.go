@@ -27,10 +27,7 @@ func asideTime(logAge time.Duration) time.Duration {
 
 // setAsideLocked must see each run that has timed out. It reports whether that is the end of it.
 func (q *queue) setAsideLocked(r *run) bool {
-	if q.ackedAt.After(r.sentAt) && r.strikes < asideStrikes {
-		r.strikes++
-	}
-	if r.strikes < asideStrikes || !r.mend && q.now().Sub(r.since) < q.asideAfter || !q.ledger.stores() {
+	if q.strikeLocked(r); r.strikes < asideStrikes || !r.mend && q.now().Sub(r.since) < q.asideAfter || !q.ledger.stores() {
 		return false
 	} else if r.mend {
 		q.oweMendLocked(r, max(q.doubtFor, mendAgainAfter))
@@ -40,10 +37,19 @@ func (q *queue) setAsideLocked(r *run) bool {
 	return true
 }
 
-// hurryLocked sets a run aside after one short try, if it has waited behind one that was set aside. With
-// five minutes each, a repo's events could fail for longer than the log lasts. None is skipped, since the next hub would send it late.
+func (q *queue) strikeLocked(r *run) {
+	if q.ackedAt.After(r.sentAt) && r.strikes < asideStrikes {
+		r.strikes++
+	}
+}
+
+// hurryLocked sets a run aside after one short try, if it has had its time in earlier readings, or has waited behind one that was set aside.
+// With five minutes each, a repo's events could fail for longer than the log lasts. None is skipped, since the next hub would send it late.
 func (q *queue) hurryLocked(r *run) {
-	if r.state == sent && q.now().Sub(r.sentAt) >= shortTry && q.ackedAt.After(r.sentAt) && (r.posted || !r.client.posts) && !r.client.gone && q.repoQueues[r.did].failing {
+	if r.state != sent || !q.ackedAt.After(r.sentAt) || r.client.gone || r.client.posts && !r.posted || q.now().Sub(r.sentAt) < shortTry {
+		return
+	}
+	if q.repoQueues[r.did].failing || r.strikes >= asideStrikes && !r.late && q.now().Sub(r.since) >= q.asideAfter && q.ledger.stores() {
 		q.oweMendLocked(r, q.doubtFor)
 	}
 }

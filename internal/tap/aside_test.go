@@ -106,3 +106,16 @@ func TestTheMendsOfAFailingIdentityEventDoNotPileUpBeforeADelete(t *testing.T) {
 	}, func() {})
 	require.True(t, deleted)
 }
+
+func TestNewReadingsDoNotProlongTheTimeOfAFailingEvent(t *testing.T) {
+	m := newMirror(t, true)
+	m.do(alice, "create poison")
+	end, turn := m.ends[0], 0
+	m.failOn(6, func(e wireEvent) bool { return e.brief() == "create poison" }, func() {
+		if turn++; turn%10 == 0 {
+			m.reread()
+		}
+	})
+	m.read(0, 1<<30)
+	require.GreaterOrEqual(t, m.saved()[0], end)
+}

@@ -85,7 +85,11 @@ func (q *queue) follow(shard int, own store.Connection) {
 // noteSendingLocked must see each run that is given to a client.
 func (q *queue) noteSendingLocked(r *run, again bool) {
 	w := &q.windows[r.shard]
-	if again || len(w.wentOut) > 0 && !r.client.posts && q.now().Before(w.wentOut[runName{r.did, r.at}]) {
+	earlier, wentOut := w.wentOut[runName{r.did, r.at}]
+	if wentOut = wentOut && q.now().Before(earlier.until); wentOut && !again {
+		r.since, r.strikes = earlier.since, earlier.strikes
+	}
+	if again || wentOut && !r.client.posts {
 		q.noteSecondCopyLocked(r, slices.Clone(r.events))
 	}
 	if !again && (!q.ledger.stores() || w.repeats.busy()) {
@@ -161,6 +165,12 @@ type runName struct {
 	at  uint64
 }
 
+// sending is that of a run in an earlier reading, which may be acked until a time.
+type sending struct {
+	since, until time.Time
+	strikes      uint8
+}
+
 // inheritDoubts takes over from a queue that has stopped only so that the logs are read again. What that had in flight goes out once more.
 func (q *queue) inheritDoubts(from *queue) {
 	from.mu.Lock()
@@ -170,12 +180,13 @@ func (q *queue) inheritDoubts(from *queue) {
 	for shard := range from.windows {
 		w := &from.windows[shard]
 		from.doubtSecondCopiesLocked(w, true)
-		maps.DeleteFunc(w.wentOut, func(_ runName, until time.Time) bool { return until.Before(from.now()) })
-		went := map[runName]time.Time{}
+		maps.DeleteFunc(w.wentOut, func(_ runName, s sending) bool { return s.until.Before(from.now()) })
+		went := map[runName]sending{}
 		maps.Copy(went, w.wentOut)
 		for _, r := range w.runs {
 			if r.client != nil && r.state != done {
-				went[runName{r.did, r.at}] = from.now().Add(from.doubtFor)
+				from.strikeLocked(r)
+				went[runName{r.did, r.at}] = sending{r.since, from.now().Add(from.doubtFor), r.strikes}
 				from.doubtLocked(r, from.now().Add(from.doubtFor), r.events...)
 			}
 		}

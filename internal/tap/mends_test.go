@@ -420,6 +420,48 @@ func TestAConnectionReportsWhatMayHaveBeenAppliedLate(t *testing.T) {
 	}
 }
 
+func TestALateAckOfAnUnverifiedHandleCallsForOneMend(t *testing.T) {
+	m := newMirror(t, true)
+	m.do(alice, "create a")
+	e, w := m.drain()[0], &written{ledger: m.ledger, patience: time.Minute}
+	for _, want := range [][]string{{"active"}, nil} {
+		w.add(appendFrame(nil, []byte(e.text)), time.Now().Add(-time.Hour), new(attachment))
+		w.acked(e.ID)
+		require.Equal(t, want, m.after(2*time.Minute))
+	}
+}
+
+func TestADeletionIsMendedAfterAMoveThoughTheLogHasNothingElseOfItsAccount(t *testing.T) {
+	eachVersion(t, func(t *testing.T, stores bool) {
+		m := newMirror(t, stores)
+		m.do(alice, "create a")
+		m.after(0)
+		m.move(m.saved())
+		m.do(alice, "deleted")
+		require.Equal(t, []string{"deleted"}, m.after(0))
+		var got []string
+		for range 7 { // New readings put nothing off.
+			if stores {
+				m.reread()
+			}
+			got = append(got, m.after(10*time.Second)...)
+		}
+		require.Equal(t, []string{"deleted"}, got)
+		m.requireSettled()
+	})
+}
+
+func TestADoubtFollowsTheTimeoutAndKeepsTheSavedPositionBeforeIt(t *testing.T) {
+	require.Equal(t, 10*time.Minute+leaseFor, doubtTime(10*time.Minute))
+	require.Equal(t, postTimeout+leaseFor, doubtTime(time.Second))
+	var ps places
+	for i := range uint64(3) {
+		ps.add(changelog.Position{Log: 10 * (i + 1), Slot: i + 1})
+	}
+	require.Zero(t, ps.before(3, 0))
+	require.EqualValues(t, 10, ps.before(3, 20).Log)
+}
+
 // postTo posts in virtual time to an app that may take a while over the first request, and returns what that applies.
 func (m *mirror) postTo(first func(p *poster, stop func(), req *http.Request, apply func()) int) (applied []string) {
 	synctest.Test(m.t.(*testing.T), func(t *testing.T) {

@@ -114,8 +114,8 @@ type window struct {
 
 	owed         owed
 	takeover     takeover
-	secondCopies []*run                // that have yet to reach their clients
-	wentOut      map[runName]time.Time // from an earlier reading, and may be acked until then
+	secondCopies []*run // that have yet to reach their clients
+	wentOut      map[runName]sending
 	repeats      repeats
 
 	deferred       *deferredRepos

@@ -17,6 +17,7 @@ type written struct {
 
 	mu             sync.Mutex
 	newer, earlier map[uint64]writtenEvent // by ID
+	unverified     map[string]bool         // by DID
 }
 
 type writtenEvent struct {
@@ -57,11 +58,23 @@ func (w *written) acked(id uint64) {
 				events[id] = e
 			}
 			if time.Since(e.at) > w.patience {
-				w.ledger.report([]byte(e.head), time.Now(), e.under.closed.Load())
+				w.ledger.report([]byte(e.head), time.Now(), e.under.closed.Load() || w.firstUnverified(e.head))
 			}
 			return
 		}
 	}
+}
+
+// firstUnverified reports whether an event may have undone its handle's verdict. The mend of an account whose handle is invalid calls for no other.
+func (w *written) firstUnverified(head string) bool {
+	did, said := parseEvent([]byte(head))
+	if said.Status != "active" || said.Sum != 0 || w.unverified[did] {
+		return false
+	} else if w.unverified == nil || len(w.unverified) == mostWritten {
+		w.unverified = map[string]bool{}
+	}
+	w.unverified[did] = true
+	return true
 }
 
 // doubt reports the events without an ack that were added at a time or before, and so may have arrived later than a lease allows.

@@ -1,6 +1,6 @@
 # One event without an ack made Tap's consumer lapse
 
-**Found by** reading (tap-8). An independent, model-run test then found three faults in the first fix: a kill lost a backfill's event that had just been set aside, a repo's failing events took five minutes each, and each failed try of an identity event logged a mend that failed in turn.
+**Found by** reading (tap-8). An independent, model-run test then found four faults in the first fix: each erasure began the five minutes anew, a kill lost a backfill's event that had just been set aside, a repo's failing events took five minutes each, and each failed try of an identity event logged a mend that failed in turn.
 
 **Cause.** The saved position cannot pass such an event.
 
