@@ -425,7 +425,9 @@ func TestALateAckOfAnUnverifiedHandleCallsForOneMend(t *testing.T) {
 	m.do(alice, "create a")
 	e, w := m.drain()[0], &written{ledger: m.ledger, patience: time.Minute}
 	for _, want := range [][]string{{"active"}, nil} {
-		w.add(appendFrame(nil, []byte(e.text)), time.Now().Add(-time.Hour), new(attachment))
+		w.add(slices.Repeat(appendFrame(nil, []byte(e.text)), 2), time.Now().Add(-time.Hour), new(attachment))
+		w.acked(e.ID)
+		require.Empty(t, m.after(2*time.Minute), "the other copy may yet be applied")
 		w.acked(e.ID)
 		require.Equal(t, want, m.after(2*time.Minute))
 	}

@@ -58,7 +58,7 @@ func (w *written) acked(id uint64) {
 				events[id] = e
 			}
 			if time.Since(e.at) > w.patience {
-				w.ledger.report([]byte(e.head), time.Now(), e.under.closed.Load() || w.firstUnverified(e.head))
+				w.ledger.report([]byte(e.head), time.Now(), e.under.closed.Load() || e.copies == 0 && w.firstUnverified(e.head))
 			}
 			return
 		}
