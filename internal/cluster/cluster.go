@@ -158,6 +158,7 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	c.busy.Go(c.keepPledge)
 	c.busy.Go(c.saveLayouts)
 	c.busy.Go(c.awaitTrust)
+	c.busy.Go(c.stopIfGivenUp)
 	if c.cfg.Restore != nil {
 		c.busy.Go(c.watchRestore)
 	}

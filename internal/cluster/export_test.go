@@ -38,3 +38,11 @@ func (c *Cluster) BriefedSince(t time.Time) bool {
 	at := c.briefed.Load()
 	return at != nil && at.After(t)
 }
+
+// Bar makes a change of the layout that moves nothing, if this node is the controller.
+func (c *Cluster) Bar(addr string) (err error) {
+	if ctl := c.controller.Load(); ctl != nil {
+		_, err = ctl.update(func(l *layout) error { l.Barred = append(l.Barred, addr); return nil })
+	}
+	return err
+}

@@ -105,6 +105,7 @@ func (c *Cluster) serveReplicas(ctx context.Context, _ struct{}) ([]replica.Stat
 	all, v := c.host.Statuses(), c.view.Load()
 	missed := c.outOfTouch() || c.host.Space().Spare < 0
 	for i, s := range all {
+		all[i].Forgotten = s.Forgotten || s.GivenUp // Neither helps to elect a leader.
 		all[i].Trusted = s.Trusted && !missed && slices.Contains(s.Voters, uint64(c.id)) && !slices.Contains(*c.untrusted.Load(), v.slot(s.Group))
 	}
 	return all, nil

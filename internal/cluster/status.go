@@ -71,7 +71,11 @@ func (c *Cluster) Status(ctx context.Context) (Status, error) {
 	if err := c.usable(); err != nil {
 		return Status{}, err
 	}
-	s := c.survey(ctx, c.view.Load().layout, noBriefing).status()
+	p := c.survey(ctx, c.view.Load().layout, noBriefing)
+	if own := p.reports[c.id]; own != nil {
+		own.GivenUp = c.givenUp() // at any version
+	}
+	s := p.status()
 	s.Node = c.Name()
 	if err := c.whyNotAlone(); err != nil {
 		s.Problems = append(s.Problems, err.Error())
@@ -128,7 +132,7 @@ func (p *picture) status() Status {
 	if leaderless > 0 {
 		problem("%d of %d shards have no leader", leaderless, p.Shards)
 	}
-	s.Problems = slices.Concat(s.Problems, p.waitProblems(), p.recoveryProblems())
+	s.Problems = slices.Concat(s.Problems, p.givenUpProblems(), p.waitProblems(), p.recoveryProblems())
 	if short > 0 {
 		problem("%d of %d shards have fewer than %d live copies", short, p.Shards, min(p.Replicas, staying))
 	}
@@ -156,7 +160,7 @@ func (p *picture) status() Status {
 			if r.Rival != "" {
 				problem("%s is also called by %s, which is in another cluster and expects a member there", n.Name, r.Rival)
 			}
-			if behind := r.Unready - r.Arriving; behind > 0 {
+			if behind := r.Unready - r.Arriving - len(r.GivenUp); behind > 0 {
 				problem("%s has %d copies that are catching up", n.Name, behind)
 			}
 			if stuck := p.stuckOn(m); stuck > 0 {

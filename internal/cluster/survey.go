@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -80,6 +79,7 @@ type report struct {
 	Forgotten []int         `cbor:",omitempty"` // slots whose replicas wait since most voters may have forgotten
 	Blank     bool          `cbor:",omitempty"` // its disk has replaced a lost one, and has not caught up
 	Forgot    bool          `cbor:",omitempty"` // likewise, its Raft log was damaged; from version.Eighth
+	GivenUp   []int         `cbor:",omitempty"` // slots whose replicas stand aside; from version.Eighth
 	Detoured  []NodeID      `cbor:",omitempty"` // nodes that it reaches only through another
 
 	Program   version.Range
@@ -164,8 +164,8 @@ func (c *Cluster) serveSurvey(_ context.Context, b *briefing) (*report, error) {
 	}
 	for _, s := range c.host.Statuses() {
 		slot := v.slot(s.Group)
-		if s.GivenUp {
-			c.fail(fmt.Errorf("%s: %w", v.slotName(slot), ErrGivenUp))
+		if s.GivenUp && v.active() >= version.Eighth {
+			r.GivenUp = append(r.GivenUp, slot)
 		}
 		r.Held = append(r.Held, slot)
 		if !s.Ready && v.held[slot] {

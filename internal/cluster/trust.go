@@ -10,9 +10,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/replica"
 )
 
-// ErrGivenUp stops a node that trust has given up, and whose data would otherwise mix with another history.
-var ErrGivenUp = errors.New("this node has writes that `atmirror cluster trust-disk` gave up, since a trusted disk was old: move its data directory aside, and start it again")
-
 // Trust is the outcome of [Cluster.TrustDisks], with nodes by name.
 type Trust struct {
 	Trusted   []string `json:"trusted"`

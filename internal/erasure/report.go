@@ -81,6 +81,9 @@ func listOf(names []string) string {
 
 // describeNode says what keeps an erasure on this node's disk, or "" if nothing is left.
 func (s *Service) describeNode(_ context.Context, e erasure) (waitingFor string, _ error) {
+	if status, _ := s.cfg.Cluster.Replicas().Status(uint16(e.Shard)); status.GivenUp { // Its counts are of other erasures.
+		return "its data directory to be replaced, since it has writes that `trust-disk` gave up: see `cluster status`", nil
+	}
 	if !s.holdsRows(e) && pebbledb.ReadWipes(s.cfg.DB).Done[e.Shard] >= e.Count {
 		s.mu.Lock()
 		defer s.mu.Unlock()

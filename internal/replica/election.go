@@ -237,7 +237,7 @@ func (g *group) maybeCampaign() {
 
 func (g *group) mayLead() bool {
 	barred := g.id != MetaGroup && g.host.flags.Load()&flagBarred != 0
-	return !g.hollow && !barred && !g.last.Before(g.doubt.floor)
+	return !g.hollow && !g.doubt.givenUp && !barred && !g.last.Before(g.doubt.floor)
 }
 
 // willing reports whether a node with these flags may be given the group's lead.

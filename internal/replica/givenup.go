@@ -24,18 +24,22 @@ func (g *group) termsToSkip() uint64 {
 	return trustedTerms
 }
 
-// contradicts reports whether a leader's append or snapshot has another entry where this replica has applied one.
+// contradicts reports whether a leader's append, snapshot or read index has another entry where this replica has applied one.
 func (g *group) contradicts(m *pb.Message) bool {
 	if m.GetIndex() > g.applied.Index || g.hollow || m.GetTerm() < g.hard.Term {
 		return false
 	}
 	differs := func(p raftlog.Position) bool { return p.Index <= g.applied.Index && p.Term > g.applied.Term }
+	if m.GetType() == pb.MsgReadIndexResp { // It is of the leader's term. An idle group sends nothing else that would show it.
+		return differs(raftlog.Position{Term: m.GetTerm(), Index: m.GetIndex()})
+	}
 	return differs(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) ||
 		slices.ContainsFunc(m.Entries, func(e *pb.Entry) bool { return differs(raftlog.Position{Term: e.GetTerm(), Index: e.GetIndex()}) })
 }
 
 func (g *group) standAside() {
 	g.logger.Error("this replica has writes that the others have gone on without, and takes no further part")
-	g.doubt.givenUp = true
-	g.setReady(false)
+	g.reload(func() {}) // After a pause it may still lead.
+	g.doubt.givenUp, g.doubt.over, g.rounds = true, false, rounds{}
+	g.publish()
 }

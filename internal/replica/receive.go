@@ -18,7 +18,7 @@ func (g *group) receive(m *pb.Message) {
 	switch {
 	case g.doubt.givenUp:
 		return
-	case (kind == pb.MsgApp || kind == pb.MsgSnap) && g.contradicts(m):
+	case (kind == pb.MsgApp || kind == pb.MsgSnap || kind == pb.MsgReadIndexResp) && g.contradicts(m):
 		g.standAside()
 		return
 	case kind == msgAsk:

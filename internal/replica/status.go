@@ -62,7 +62,7 @@ func (g *group) publish() {
 		Voters: g.members.allVoters(), Learners: g.members.Learners, Changing: g.members.joint(), Partners: g.members.partners(g.host.id),
 		Ready: g.ready, Trusted: g.doubt.over, GivenUp: g.doubt.givenUp, Installing: g.hollow, Declining: g.host.now() < g.declinesUntil,
 	}
-	if s.Blank = g.blank(); !g.doubt.over && g.leader == 0 && g.host.started.Load() {
+	if s.Blank = g.blank(); !g.doubt.over && !g.doubt.givenUp && g.leader == 0 && g.host.started.Load() {
 		s.WaitingFor, s.Forgotten = g.awaited()
 	}
 	if g.leading() {

@@ -1,0 +1,73 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/syncx"
+)
+
+// A replica whose writes trust has given up takes no further part (replica/givenup.go), so its node must start again
+// empty. But the node may have the only current copies of other groups, and serves those until they can do without it.
+
+// ErrGivenUp stops such a node.
+var ErrGivenUp = errors.New("this node has writes that `atmirror cluster trust-disk` gave up, since a trusted disk was old: " +
+	"once `atmirror cluster status` shows that all groups have leaders without it, move its data directory aside, and start it again. " +
+	"If a group waits for it, start it as it is")
+
+// givenUpEvery is longer than a survey, so that of two nodes that count on each other, one has stopped before the other's second look.
+const givenUpEvery = surveyTimeout + 500*time.Millisecond
+
+// givenUp lists the slots of this node's replicas that stand aside.
+func (c *Cluster) givenUp() (slots []int) {
+	for _, s := range c.host.Statuses() {
+		if s.GivenUp {
+			slots = append(slots, c.view.Load().slot(s.Group))
+		}
+	}
+	return slots
+}
+
+// stopIfGivenUp stops a node with such a replica, once two surveys in a row find that no group needs it.
+func (c *Cluster) stopIfGivenUp() {
+	for wasSpare := false; syncx.Sleep(c.ctx, givenUpEvery); {
+		slots, l := c.givenUp(), c.view.Load().layout
+		spare := len(slots) > 0 && c.survey(c.ctx, l, noBriefing).canSpare(c.id, slots)
+		if spare && wasSpare {
+			c.fail(fmt.Errorf("%s: %w", l.slotName(slots[0]), ErrGivenUp))
+		}
+		wasSpare = spare
+	}
+}
+
+// canSpare reports whether each group on a node, but for those that have given it up, has a caught-up majority without it.
+// Another node may be given up too. The one with the lower id goes first.
+func (p *picture) canSpare(id NodeID, givenUp []int) bool {
+	mayGoFirst := func(other NodeID) bool {
+		return other < id && slices.ContainsFunc(p.reports[other].Untrusted, func(slot int) bool { return p.groups[slot] != nil })
+	}
+	needs := func(slot int) bool {
+		g := p.groups[slot]
+		return !slices.Contains(givenUp, slot) && (g == nil || g.Changing || !most(g.Voters, func(voter NodeID) bool {
+			return voter != id && p.up(voter) && slices.Contains(g.CaughtUp, voter) && !slices.Contains(p.reports[voter].Untrusted, slot) && !mayGoFirst(voter)
+		}))
+	}
+	return p.reports[id] != nil && !slices.ContainsFunc(p.reports[id].Held, needs)
+}
+
+func (p *picture) givenUpProblems() (problems []string) {
+	for _, m := range p.Nodes {
+		if r := p.reports[m.ID]; r != nil && len(r.GivenUp) > 0 {
+			var groups []string
+			for _, slot := range r.GivenUp {
+				groups = append(groups, p.slotName(slot))
+			}
+			problems = append(problems, fmt.Sprintf("%s has writes that `atmirror cluster trust-disk` gave up, so it takes no part in %s: "+
+				"leave it running until it stops by itself, when no other group needs it, and then do as its log says", m.name(), strings.Join(groups, ", ")))
+		}
+	}
+	return problems
+}
