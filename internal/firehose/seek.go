@@ -128,7 +128,7 @@ func seek(date time.Time, head Place, take func(cursor atp.Seq) (sample, error))
 		cursor, last := s.guess(round)
 		if s.refused && s.low.Seq >= s.high.Seq {
 			if _, err := take(s.high.Seq); err != nil { // The window moves on, and the reader needs a start on it.
-				return min(s.high.Seq+sampleFrames, max(head.Seq, s.high.Seq)), false, nil
+				return min(s.high.Seq+sampleFrames, max(head.Seq, s.high.Seq)), false, nil //nolint:nilerr // The refusal is the answer.
 			}
 			break
 		}

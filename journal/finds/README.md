@@ -2,7 +2,7 @@
 
 Each report here is an independent, model-run test of the real programs. `../bugs/` has the fixes, and names their tests.
 
-The four tarballs hold the scripts that the reports name, as they were when they ran. Nothing builds or maintains them, and many need the release of their day. Most of their 227 Go files are copies: each tester began with the last one's rig.
+The five tarballs hold the scripts that the reports name, as they were when they ran. Nothing builds or maintains them, and many need the release of their day. Most of their 271 Go files are copies: each tester began with the last one's rig.
 
 | Tarball | Go files | Folders, each with the report of that name | Tested |
 |---|---|---|---|
@@ -10,6 +10,7 @@ The four tarballs hold the scripts that the reports name, as they were when they
 | `more-cases.tar.gz` | 27 | `core`, `conn`, `ops`, `fixes` | 05597703 and its fixes |
 | `later-cases.tar.gz` | 45 | `ledger`, `feeds`, `admin`, `mends` | 111da61e and its fixes |
 | `last-cases.tar.gz` | 133 | `audit`, `sinks`, `rescue`, `verify`, `retest`, `outlets`, and the output of `closing` | eca5c439 to 08242839 |
+| `limits-cases.tar.gz` | 44 | `limits-record`, `limits-bulk`, `limits-ranges`; then `limits-tap`, `limits-waits`, `limits-harm` | 4dd160dd; then its fixes, up to 58e8da6b |
 
 | Rig | What it did | What succeeded it |
 |---|---|---|
@@ -18,4 +19,4 @@ The four tarballs hold the scripts that the reports name, as they were when they
 | `t-clients`, `conn`, `feeds`, `sinks`, `outlets` | Tap, the webhook, Jetstream, the feed and the sinks, against made-up servers | The tests of `internal/tap`, `internal/jetstream`, `internal/feed` and `interop` |
 | `lab/`, `ops`, `fixes` | Backups, salvages, recoveries and upgrades | The tests of `internal/engine`, `internal/backup` and `cli` |
 
-Some cases have no successor because their feature is gone: a backup no longer fills a salvage's holes, a changed `--exclusions` no longer acts, and Tap holds an event instead of repeating it.
+Some cases have no successor because their feature is gone: a backup no longer fills a salvage's holes, a changed `--exclusions` no longer acts.
