@@ -29,6 +29,12 @@ Independent, model-run tests showed that in seven ways. Four waits were meant to
 - **If no relay is known to carry a host, any will do.** A restarted node knows none, so it did not wait for the one part that was away.
 - **A timer tells when its commit was missed.** A new leader whose clock is an hour fast finds every timer an hour overdue. With the last, that failed 7 of 30 seeds in which the relay was away.
 
+An independent, model-run test of the new rule showed three more:
+
+- **A spare is awaited only while it is under a minute behind, so that needs no other bound.** One that hung up every two seconds was never behind, and never quiet. It put off a repair for over twelve minutes.
+- **A commit's date bounds the wait for an outage.** A host whose clock was ten minutes slow then got one minute. The date now counts only for a leader that has never had the relay, so that restarts do not renew the wait.
+- **Of two hosts' ages the smaller is right.** One fast clock then hid a relay that was 40 s late. The larger counts now, so one slow clock among two busy hosts can cost a listed commit up to six minutes.
+
 ## Results
 
 | Test | Before | After |

@@ -153,7 +153,7 @@ func (l *Leader) streamsMayBring(m miss, host string, newest atp.Rev, patience t
 	carriers := l.env.carriers(host) | m.passedBy
 	for i, s := range l.streams {
 		v, until := views[i], m.since.Add(patience)
-		spareUntil := max(v.taken, l.clock.start).Add(sparePatience - v.late)
+		spareUntil := min(max(v.taken, l.clock.start).Add(-v.late), m.since).Add(sparePatience)
 		carries, backlog := carriers&s.bit != 0, v.behind || v.busy && v.taken < m.since
 		switch {
 		case passed&s.bit != 0, m.passedBy != 0 && !carries:
@@ -164,7 +164,9 @@ func (l *Leader) streamsMayBring(m miss, host string, newest atp.Rev, patience t
 			until = max(until, s.movedAt.Load().Add(sparePatience))
 		case backlog:
 		case v.taken < m.since: // It is away. One that stays connected, and does not resume, has lost its window.
-			until = min(min(made, v.leftAt).Add(patience), v.awayAt.Add(sparePatience))
+			if until = min(v.leftAt.Add(patience), v.awayAt.Add(sparePatience)); v.taken == 0 {
+				until = min(until, made.Add(patience)) // Earlier leaders have waited too.
+			}
 		case passed&relays != 0 && !carries: // It is late, and brings other hosts.
 			until = spareUntil
 		}

@@ -17,6 +17,7 @@ import (
 type fakeRelay struct {
 	Tail
 	hosts              []string
+	ahead              time.Duration // the first host's clock
 	late               time.Duration
 	away, mute, behind bool
 }
@@ -49,13 +50,17 @@ func (g missRig) run(d time.Duration) {
 		time.Sleep(time.Second)
 		for i, s := range g.streams {
 			relay := g.relays[i]
-			for _, host := range relay.hosts {
+			for n, host := range relay.hosts {
 				if !relay.away && !relay.mute {
 					g.env.sawCommit(host, s.bit)
 					s.movedAt.Store(g.clock.now())
 				}
 				if relay.Current() {
-					s.lateness.note(sighting{host, time.Now(), relay.late})
+					age := relay.late
+					if n == 0 {
+						age = max(0, age-relay.ahead)
+					}
+					s.lateness.note(sighting{host, time.Now(), age})
 				} else if relay.behind {
 					s.place.moveTo(s.placeOf(firehose.Batch{Frames: make([]firehose.Frame, 1)}, true))
 				}
@@ -90,6 +95,8 @@ func TestHowLongStreamsAreAwaited(t *testing.T) {
 		"a late stream":                             {relays: []fakeRelay{{hosts: both, late: 2 * time.Minute}}, want: 2*time.Minute + grace},
 		"a late stream, and a slow clock":           {relays: []fakeRelay{{hosts: both, late: 2 * time.Minute}}, clock: -time.Hour, want: 2*time.Minute + grace},
 		"a late stream, and counters":               {relays: []fakeRelay{{hosts: both, late: 2 * time.Minute}}, counter: true, want: 2*time.Minute + grace},
+		"a late stream, and another's fast clock":   {relays: []fakeRelay{{hosts: []string{"y", "x"}, late: 40 * time.Second, ahead: time.Minute}}, want: 40*time.Second + grace},
+		"the relay is away, and a slow clock":       {relays: []fakeRelay{{hosts: both, away: true}}, clock: -time.Hour, want: streamPatience - 2*time.Second},
 		"a stream that is too late":                 {relays: []fakeRelay{{hosts: both, late: time.Hour}}, want: streamPatience + grace},
 		"a trickle from a slow clock":               {relays: []fakeRelay{{hosts: []string{"y"}, late: time.Hour}}, want: grace},
 		"a backlog":                                 {relays: []fakeRelay{{hosts: both, behind: true}}, want: endless},
@@ -138,5 +145,19 @@ func TestAPausedNodeDoesNotTakeItsStreamForQuiet(t *testing.T) {
 		relay.hosts = nil
 		time.Sleep(30 * time.Second)
 		require.Equal(t, quietAfter+time.Second, g.wait("x", atp.RevAt(time.Now(), 0), 0), "commits that wait at the relay would be fetched")
+	})
+}
+
+func TestASpareThatKeepsHangingUpIsAwaitedForAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newMissRig(&fakeRelay{}, &fakeRelay{})
+		m, rev, began := miss{since: g.clock.now()}, atp.RevAt(time.Now(), 0), time.Now()
+		for awaited := true; awaited; awaited = g.streamsMayBring(m, "x", rev, streamPatience) {
+			require.LessOrEqual(t, time.Since(began), sparePatience)
+			g.relays[1].away = true
+			g.run(2 * time.Second)
+			g.relays[1].away = false
+			g.run(time.Second)
+		}
 	})
 }

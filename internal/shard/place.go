@@ -192,10 +192,13 @@ func (a *lateness) flow(now actor.Time) flow {
 			ages = append(ages, s.age)
 		}
 	}
-	// One host alone that is too late to be awaited more likely has a slow clock.
-	if slices.Sort(ages); len(ages) == 0 || len(ages) == 1 && ages[0] > streamPatience {
+	// Unless two hosts agree, one that is too late to be awaited more likely has a slow clock.
+	if slices.Sort(ages); len(ages) == 1 && ages[0] > streamPatience || len(ages) == 2 && ages[0] <= streamPatience && ages[1] > streamPatience {
+		ages = ages[:len(ages)-1]
+	}
+	if len(ages) == 0 {
 		return flow{}
 	}
-	late := ages[(len(ages)-1)/2]
+	late := ages[len(ages)/2] // Of two the later counts: a slow clock then costs a wait, where a fast one would cost commits.
 	return flow{true, late, now.Add(-time.Since(last[0].arrived) - late)}
 }
