@@ -147,7 +147,7 @@ func (ctl *controller) round(ctx context.Context) (changed bool) {
 	ctl.record(p, now)
 
 	next, err := ctl.update(func(next *layout) error {
-		if next.Version == p.Version { // else the picture is of an older layout
+		if next.Version = p.versionToOutrank(next.Version); next.Version == p.Version { // else the picture is of an older layout
 			ctl.revise(next, p, now)
 			ctl.activate(next, p)
 		}

@@ -58,6 +58,18 @@ func (p *picture) canSpare(id NodeID, givenUp []int) bool {
 	return p.reports[id] != nil && !slices.ContainsFunc(p.reports[id].Held, needs)
 }
 
+// versionToOutrank is the controller's own, unless a node has a later layout that trust gave up, and so would ignore the next.
+// A recovery's is far ahead, and is followed instead.
+func (p *picture) versionToOutrank(own uint64) uint64 {
+	highest := own
+	for _, r := range p.reports {
+		if r.Version < own+forkStep/2 {
+			highest = max(highest, r.Version)
+		}
+	}
+	return highest
+}
+
 func (p *picture) givenUpProblems() (problems []string) {
 	for _, m := range p.Nodes {
 		if r := p.reports[m.ID]; r != nil && len(r.GivenUp) > 0 {

@@ -134,6 +134,7 @@ func TestAGivenUpNodeServesTheShardsThatNeedIt(t *testing.T) {
 			s.AwaitBalance()
 			require.Equal(t, want, s.counts(rest[0].Index, needed))
 			s.write(0, 50)
+			require.NoError(t, rest[0].Drain(s.Context(), rest[0].Addr), "the nodes follow the controller's layout")
 		})
 	}
 }

@@ -11,6 +11,7 @@
 - The advice has a condition that is safe whatever the timing: move the directory only when all groups have leaders without the node.
 - A given-up replica now lasts, so it also gives up its lead, never campaigns, and counts as neither a voter nor a current copy in a recovery. `erase` waits for its node.
 - The new test showed that an idle group never told such a replica: probes carry no entries, so it was "catching up" for ever. Now the leader's read index shows it too.
+- It also showed that a given-up membership replica's node spreads a layout of a higher version than the controller's, after which the nodes ignored a drain. Now the controller commits its own layout again, above any version that a node reports.
 
 **Not chosen.** Never stopping, with `cluster remove` as the cure, would delete the only copy of the lost writes. `picture.goesOn` could not be the rule, since it counts on no node with an unready replica, and the two nodes would wait for each other.
 
