@@ -23,6 +23,8 @@ type HandleCheck struct {
 	// These say which verdicts call for an event.
 	Verified   bool `cbor:"5,keyasint,omitempty"`
 	Unverified bool `cbor:"6,keyasint,omitempty"`
+	// RestOfSum, from version.Eighth, has the checksum's other bits.
+	RestOfSum uint16 `cbor:"7,keyasint,omitempty"`
 }
 
 // handleChecks follows a consumer's marks, and so goes wherever those go.

@@ -40,15 +40,23 @@ type unsavedCheck struct {
 	resume uint64
 }
 
-func handleSum(handle string) uint16 {
-	return uint16(crc32.ChecksumIEEE([]byte(strings.ToLower(handle))))
+func handleSum(handle string) (sum, rest uint16) {
+	whole := crc32.ChecksumIEEE([]byte(strings.ToLower(handle)))
+	return uint16(whole), uint16(whole >> 16)
+}
+
+// isCheckOf reports whether a stored check was made for a handle.
+func isCheckOf(c store.HandleCheck, handle string) bool {
+	sum, rest := handleSum(handle)
+	return c.Sum == sum && (c.RestOfSum == 0 || c.RestOfSum == rest)
 }
 
 // oweLocked has a check stored before the saved position passes a slot.
 func (q *queue) oweLocked(c *uncheckedHandle, resume uint64) {
 	r := c.run()
+	sum, rest := handleSum(c.handle)
 	c.stored, q.windows[r.shard].owed.unsaved[c.slot] = true, &unsavedCheck{resume: resume, HandleCheck: store.HandleCheck{
-		Slot: c.slot, At: r.at, DID: c.did, Sum: handleSum(c.handle), Verified: c.verified != nil, Unverified: c.unverified != nil,
+		Slot: c.slot, At: r.at, DID: c.did, Sum: sum, RestOfSum: rest, Verified: c.verified != nil, Unverified: c.unverified != nil,
 	}}
 }
 
@@ -201,8 +209,12 @@ type shardChecks struct {
 }
 
 func (s shardChecks) put(ctx context.Context, checks []store.HandleCheck) error {
-	if s.node.Cluster().ActiveVersion() < version.Seventh {
+	if active := s.node.Cluster().ActiveVersion(); active < version.Seventh {
 		return nil
+	} else if active < version.Eighth {
+		for i := range checks {
+			checks[i].RestOfSum = 0
+		}
 	}
 	own, _ := s.hub.sub.Connection(s.shard)
 	return s.node.PutHandleChecks(ctx, s.shard, changelog.HandleChecks{Name: Consumer, Connection: own, Checks: checks})
@@ -229,7 +241,7 @@ func readOwed(v store.View, from uint64) (page []owedCheck, _ error) {
 		state, err := v.State(c.DID)
 		if err != nil {
 			return nil, err
-		} else if handleSum(state.Handle) != c.Sum {
+		} else if !isCheckOf(c, state.Handle) {
 			state.Handle = ""
 		}
 		page = append(page, owedCheck{c, state.Handle})

@@ -43,13 +43,23 @@ func (s *storedChecks) put(_ context.Context, checks []store.HandleCheck) error 
 func (s *storedChecks) list(_ context.Context, from uint64) (page []owedCheck, _ error) {
 	for _, slot := range slices.Sorted(maps.Keys(s.rows)) {
 		if c := (owedCheck{HandleCheck: s.rows[slot]}); slot >= from && len(page) < 5 {
-			if handle := s.handles[c.DID]; handleSum(handle) == c.Sum {
+			if handle := s.handles[c.DID]; isCheckOf(c.HandleCheck, handle) {
 				c.Handle = handle
 			}
 			page = append(page, c)
 		}
 	}
 	return page, nil
+}
+
+func TestAStoredCheckIsOfNoOtherHandle(t *testing.T) {
+	var c store.HandleCheck
+	c.Sum, c.RestOfSum = handleSum("user.example.com")
+	require.True(t, isCheckOf(c, "User.example.com"))
+	require.True(t, isCheckOf(store.HandleCheck{Sum: c.Sum}, "user.example.com"), "as version 7 stores it")
+	for i := range 500_000 {
+		require.False(t, isCheckOf(c, fmt.Sprintf("renamed%d.example.com", i)))
+	}
 }
 
 func TestALateVerdictIsHeldAfterAMove(t *testing.T) {
