@@ -29,11 +29,8 @@ func asideTime(logAge time.Duration) time.Duration {
 func (q *queue) setAsideLocked(r *run) bool {
 	if q.strikeLocked(r); r.strikes < asideStrikes || !r.mend && q.now().Sub(r.since) < q.asideAfter || !q.ledger.stores() {
 		return false
-	} else if r.mend {
-		q.oweMendLocked(r, max(q.doubtFor, mendAgainAfter))
-	} else {
-		q.oweMendLocked(r, q.doubtFor)
 	}
+	q.oweMendLocked(r)
 	return true
 }
 
@@ -50,12 +47,16 @@ func (q *queue) hurryLocked(r *run) {
 		return
 	}
 	if q.repoQueues[r.did].failing || r.strikes >= asideStrikes && !r.late && q.now().Sub(r.since) >= q.asideAfter && q.ledger.stores() {
-		q.oweMendLocked(r, q.doubtFor)
+		q.oweMendLocked(r)
 	}
 }
 
 // oweMendLocked finishes a run. The saved position stays where it is until its doubt is stored. A backfill's positions lie inside one entry of the log.
-func (q *queue) oweMendLocked(r *run, wait time.Duration) {
+func (q *queue) oweMendLocked(r *run) {
+	wait := q.doubtFor
+	if r.mend {
+		wait = max(wait, mendAgainAfter)
+	}
 	for _, frame := range r.events {
 		if frame != nil {
 			_, said := parseEvent(frameEvent(frame))

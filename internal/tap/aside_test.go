@@ -119,3 +119,23 @@ func TestNewReadingsDoNotProlongTheTimeOfAFailingEvent(t *testing.T) {
 	m.read(0, 1<<30)
 	require.GreaterOrEqual(t, m.saved()[0], end)
 }
+
+// An app that takes longer than the short try would otherwise get them round and round.
+func TestAMendThatIsSetAsideAfterAShortTryWaitsLong(t *testing.T) {
+	m := newMirror(t, true)
+	for i := range 50 {
+		m.do(alice, fmt.Sprint("create poison", i))
+	}
+	sent := 0
+	fails := func(e wireEvent) bool {
+		if e.Record != nil && e.Record.DID == alice {
+			sent++
+			return true
+		}
+		return false
+	}
+	m.failOn(20, fails, func() {})
+	sent = 0
+	m.failOn(10, fails, func() {})
+	require.Zero(t, sent)
+}
