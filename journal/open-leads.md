@@ -1,12 +1,70 @@
 # Open leads
 
-`finds/growth-*.md` has the reports of independent, model-run tests of this round's work. `bugs/` has each fix, attempt or argument. `git grep ExpectFailure` finds the open bugs' tests.
+`finds/limits-*.md` and `finds/growth-*.md` have the reports of independent, model-run tests, each with leads of its own. `bugs/` has each fix, attempt or argument. `git grep ExpectFailure` finds the open bugs' tests.
+
+## Start here
+
+Nothing below has run at full load since 4dd160dd, and no fix's cost has been timed against d3119853 but by its own small benchmark.
+
+### Lost or wrong
+
+A dagger marks a test that is expected to fail. The others have none yet.
+
+| What | State |
+|---|---|
+| Tap's app keeps a deleted record | If a node dies just after a late write, a webhook outlasts its timeout, or a clock jumps near a fault (`tap-mends.md`). At version 7, tap-3, 5, 6 and 8 remain. |
+| Tap's consumer lapses | If one repo fails over one event a second, or moves keep restarting a failing event's five minutes. tap-7 and tap-10 are not fixed. |
+| fold-1 | Not attempted. A full inbox or a change of key folds waiting commits. So can a `resync`, which gives the stream 3 s, and a fetch for more collections. |
+| Other skips | `finds/limits-waits.md` has four untraced runs that skipped commits. After a change of leader in an outage, a host whose clock is over six minutes slow is not awaited. A host's stream whose owner moves before its place is saved can leave a gap. |
+| record-10 † | `live` stays true while only one small host is heard. It needs the one measure of `live`. |
+| last-3 | Within a minute of an activation, a cached "active" undoes a listed takedown whose event was lost, until the next listing. It is the price of the fix for record-9; a second check after five minutes would bound it. |
+| last-1 | In a list without titles, a note that is a time with a fraction dates its order, which may then be passed over with exit 0. |
+| trust-2 | Trusting an old disk loses orders without a bucket, or if that is down for 30 s. An account that is chosen seconds before a loss is in no list, with no mark. |
+| A given-up replica | If it was paused in an idle shard, it is noticed only at its first read, and `erase` trusts its counts until then. |
+| K168 † | Only the limit has moved, from 5 to 8.5 minutes, for announced deletions. |
+| lists-1 † | Only in a shard that 886c3343 raised, that never had a list, and whose 64 oldest packs have all been rewritten. |
+| K104 †, K178 † | A wrong `--nothing-lost`; a client that stays away for longer than a fast clock's error. |
+| harm-5 † | A later file that is named like the node's own is deleted. Pebble's own `.log` files are empty, which would tell them apart. |
+| ranges-1 | Below version 8 a batch is read item by item. |
+| record-11 | A replica that is down is not waited for, even if it has the only sound copy of a repo's first-seen times. |
+| The lake's mark | It can miss a spell of `partial` between two of its questions (`lake-readers.md`). `erase` does not wait for a followed folder. |
+| K179 | A user's own insert into a counting view's table can pass for a step that was cut short. |
+
+### Stops and delays
+
+- **last-4:** if a node was removed in the time that trust gave up, a given-up node that wakes from a pause stops it, and the cluster has no leaders (`finds/limits-last.md`).
+- A slow or hanging repo still fills its shard's room: stress-3's second half †, app-1 and huge-1.
+- waits-6 † and waits-7: twenty long downloads, or 150 accounts that hang, hold a host's repairs for over ten minutes. A repo that finds its route down still counts that as its own failure. The other routes and the directory have not been checked for crawl-1's mistake.
+- rows-1 to 3 (`finds/limits-rows.md`): two kinds of ClickHouse view still stop the sink after a crash, and a correlated `LIMIT 1` fails on the lake's view.
+- On a store that takes both of two racing writes, the lake's view can go back in time, and its guide does not say so.
+- harm-4: below version 8, status advises a `trust-disk` that frees nothing.
+- By reading, a voter of a given-up shard that restarts without a seal waits until the given-up node has stopped.
+- In stress-1's scene, 9 to 13 of 40 steady slow readers are cut off, before and after the fix.
+- A full node's time to build its index again at its first start on this release is not measured.
+
+### Tests that have failed now and then
+
+- **`TestSourceSeeds/39` failed once,** on crowded cores, and in none of over 400 repeats. An account that moved at 1:31 and was deleted at 2:25 was not purged at 12:45, and its next check was due at 14:03. That is five minutes after something at 9:03, perhaps a replayed `#identity`. K168's longer wait is the suspect.
+- `replica.TestAGroupThatMeetsAForkOfItselfDoesNotCrash` failed once, and in none of 1,020 repeats. By reading, the fork and the old group can win the same term, and then ignore each other.
+- `lake.TestRivalsSpoilNothingInAStoreThatTakesBothOfTwoWrites` found two bugs, and has passed only 65 times since.
+- These had fewer than 100 repeats: `TestDelaySeeds` (80), `TestNoStreamIsAwaitedForEver` (15), Tap's large random test (30), the settings' test (25), and the ClickHouse and PostgreSQL tests (11 to 32).
+- Of the nine fresh seeds that failed on 4dd160dd, seven pass now. `TestUpgradeSeeds/63201010` never failed again, and which hole 63101500 met is not traced. `TestAllNodesBehindSeeds/63200501` still moves one lead: one node is 3.2 s behind while another is at 0.76, and the test's app reports no busy cores.
+- `TestAFlippedByteIsNeverServedByOneOfThree` with `.sst` at version 7, which is not among its cases, emptied the whole disk once.
+
+### Tests that are less strict
+
+The readers' verdicts are in `finds/limits-harm.md`, `limits-tap.md`, `limits-waits.md`, `limits-rows.md` and `limits-last.md`.
+
+- Two tests allow a purge 8.5 minutes, for 5. The engine's tests of gates start at version 7, and no longer at 6.
+- Seven of Tap's deleted tests of holds had no equally strict successor, and four gaps have tests since. Three of the four tests of the old waits have weaker successors.
+- `TestALoneNodeSaysWhatItCannotRepair` lets a merge end two of seven damaged stages before any is reported.
+- The test of a quorum of damaged logs ends with one voter.
+- The guarantees gained two limits: commits that a relay withholds for over six minutes are folded, and a repair waits for a node's own backlog.
 
 ## Worse than 886c3343
 
 | What | State |
 |---|---|
-| **Tap lapsed in the drill at full load,** although its client acked every event | Its slowest shard's saved position stood still for ten minutes, which was all the log. Each move of the hub holds all repeats anew, but it also stood still through 170 s with no move. The client was told (`finds/growth-final-full-load.md`). Start here. |
 | A load runs at 0.72 to 0.84 of the rate in `burst/wide`, and costs 1.05 to 1.34 times the CPU | The index's takings are 18% of a node (`the-slower-load.md`). The nodes use about 16 of 24 cores in the burst, even with the scheduler's limit raised; that is not traced. In `serve/deep` the rate is level, for 1.21 to 1.28 times the CPU. Part of that gain is only that the scrub's first comparison now comes later. |
 | A node keeps 1.21 to 1.27 times the bytes in `serve/deep`, and by a model up to 1.6 times what 886c3343 settles at | The limit is 1.4. The two builds have not both been left to settle (`posting-lists.md`). |
 | In `serve/deep` the p99 just after the restart of all was 1.63, 2.16 and 1.22 s, against 1.26, 1.88 and 1.52 | Three earlier pairs had 1.13, 1.34 and 2.19 against 1.84, 1.78 and 2.07. The median, and the p99 without readers, are a third lower in each pair. |
@@ -19,19 +77,13 @@ Each has a real attempt in `bugs/`.
 
 | What | State |
 |---|---|
-| lists-1 | Only in a mirror that 886c3343 raised and that never had a list: its data has no trace of its age. The guard is also off while an 886c3343 node runs. |
-| K104 for consumers other than Tap | The refusal was built and taken out, since it strands the consumers of every released backup. |
 | K106 for stale rows | Checking the root at each read costs 8 to 10,000 times the read. |
 | K114, once the return's entry has left the log | No exact evidence is left. |
-| K178 for Jetstream's second protocol, in half of the losses after the first | A stored count of losses would fix it. |
-| Intact commits folded into one snapshot | `TestUpgradeSeeds` 63101500 and 63201010, both with relay silences and power cuts. The final state is exact. Not traced. |
 | A hidden, damaged repo that an earlier release's build of an app skipped | It has no mark, so it waits for its account's return or the app's next version. |
 
 The fixes of wrong answers were meant to remove more lines than they add. They **add about 350**, before the last testers' fixes (`lines-of-the-fixes.md`). More must come from one log of orders and one path of recovery.
 
 Of 250 outside cases, 236 pass (`finds/growth-final-releases.md`). Seven must look in `*.packs` too, and K168 needs `KeepPrivateKeys`. The other 14 are known, outdated or unfinished. They ran before the last tuning.
-
-Of 702 fresh seeds in virtual time, **nine fail, and none is fixed.** Besides the two above and three of `unhide`: `TestOverdueSeeds` 63100501 and 63200501 overstate how far repos are behind, `TestOneNodeBehindSeeds` 63100502 finds a slow node unfit, and `TestAllNodesBehindSeeds` 63200501 moves one lead.
 
 ## Voters (`sealed-starts.md`)
 
@@ -48,11 +100,8 @@ Of 702 fresh seeds in virtual time, **nine fail, and none is fixed.** Besides th
 - `burst/wide` had a p99 of **1.21**, 0.13 and 0.10 s against 886c3343's 0.96, 0.63 and 0.45. The first pair's host was busy, but a stall of 0.77 s also came on a quiet one; neither is traced. While a node is killed it had 0.26 to 0.28 s, which is half in one pair of three. **It still fails:** 52 to 57% of its commits are timed, and 75% takes a million records a second.
 - **`overload.toml` fails on a quiet machine too:** its worst 5 s had 0.73, 0.61 and 0.52 of the best rate, where 0.9 is wanted. It does not collapse.
 - **The drill's `faults` fails at 15,000 commits/s,** with lags of 6.5 to 27 s in seven steps, and with no loss or wrong answer. One node stayed behind for 130 s on 5.4 of its 8 cores, and no lead left it. `gray`, `procedures`, `zones.toml` and the group `heavy` have not run at full size on these programs.
-- Tap's repeats can come 290 s apart, where the judge allows 100. A second saved position would need the holds' times too.
-- After a restart a repo can be fetched although all its commits wait in its inbox (`cold-start.md`).
 - `first-load/millions` has not run to its end. Its first 170 s had a p99 of 0.05 s, but 886c3343's 10 s were not reproduced. A consumer's node spends 11% of its CPU or more on seeks in the change logs.
 - The floors add up to 2.7 cores on any node of four or fewer. An overloaded node of one core was found unfit during a backup, and leads then stayed at 55, 8 and 4.
-- `unhide` costs needless fetches, and held the oldest event for 12 s. `TestUnhiddenBacklogSeeds` fails on seeds 4 to 6; `finds/unhide.patch` mends 4 and 6.
 - An order waits behind its repo's queued commits, so `hide` and `untrack` time out for an account that commits faster than it is applied (K140).
 - While the index is built after the raise, reads on crowded cores were late or refused for 30 to 45 s, and on quiet ones their p99 was 1.3 s for 9 s. Not traced.
 - A move of a lead still breaks off its downloads. The planner's last two fixes have run only in its model.
@@ -97,7 +146,6 @@ Of 702 fresh seeds in virtual time, **nine fail, and none is fixed.** Besides th
 
 - DuckDB has not read it from a bucket, since it refuses an unsigned `httpfs`. The view rests on how DuckDB 1.5 plans.
 - The full size is only modelled, and a query there holds up to 13 GB of deletes. It has not run at 15,000 commits/s.
-- A result with no rows cannot carry the mark `partial`, and the view does not say how old it is.
 
 ## The real network (`slow-hosts.md`, `room-to-grow.md`)
 
@@ -108,7 +156,6 @@ Of 702 fresh seeds in virtual time, **nine fail, and none is fixed.** Besides th
 - K106's checksum costs about 190 ns a record, and each pack is now read back too.
 - `@atproto/tap` is recognized by its handshake, so that floats do not end it. Take that out once it parses them.
 - Nothing lists the repos that have refused records. The new protocol cases did not run in a mixed cluster.
-- Under faults every few seconds Tap's holds add up, and one delete waited 155 s. A second saved position would end that.
 
 ## Tests
 
@@ -119,7 +166,6 @@ On two cores `internal/virtual` passed in 632 s, over `go test`'s limit, so ther
 `TestAFlippedByteIsNeverServedByOneOfThree` now lets a member of version 7 rejoin empty after a flipped table; a second reader added the old demand back for version 6.
 The export's test of an erasure now waits for the feed, as a real erasure does. A second reader calls that slightly looser.
 
-The drill's judge is too wide in `held`: a Tap event may be passed whenever its record's last one is a minute old, even with no fault.
 No test holds the manual's limits of words, or has a link's spare capacity found. `finds/growth-manual.md` says which cures only imitated their trigger.
 
 Nobody but the author has read the changes to `TestAnEntryWhoseBodiesNeverCameIsReplaced` and to the reconnecting of `upgrades`' old cursors. The cold start's changes had a reader, and no tester.

@@ -436,8 +436,9 @@ func inDerivedBlock(t *testing.T, file string, eighths int) bool {
 }
 
 func damageEachEighth(t *testing.T, suffix string, mustStart int32) {
-	var started atomic.Int32
+	var started, mergedAway atomic.Int32
 	t.Cleanup(func() { require.GreaterOrEqual(t, started.Load(), mustStart, "few rows are needed to start") })
+	t.Cleanup(func() { require.LessOrEqual(t, mergedAway.Load(), int32(2), "little of a stage is its index") })
 	for eighths := 1; eighths < 8; eighths++ {
 		t.Run(fmt.Sprint(eighths, " eighths"), func(t *testing.T) {
 			w := newWorld(t, sized(29, 8, 1000), quiet)
@@ -464,6 +465,7 @@ func damageEachEighth(t *testing.T, suffix string, mustStart int32) {
 				return
 			}
 			if suffix == ofPages && w.mergesAway(file, uint32(info.Size()*int64(eighths)/8)) {
+				mergedAway.Add(1)
 				w.sound()
 				return
 			}

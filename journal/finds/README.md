@@ -2,7 +2,7 @@
 
 Each report here is an independent, model-run test of the real programs. `../bugs/` has the fixes, and names their tests.
 
-The five tarballs hold the scripts that the reports name, as they were when they ran. Nothing builds or maintains them, and many need the release of their day. Most of their 271 Go files are copies: each tester began with the last one's rig.
+The five tarballs hold the scripts that the reports name, as they were when they ran. Nothing builds or maintains them, and many need the release of their day. Most of their 299 Go files are copies: each tester began with the last one's rig.
 
 | Tarball | Go files | Folders, each with the report of that name | Tested |
 |---|---|---|---|
@@ -10,7 +10,7 @@ The five tarballs hold the scripts that the reports name, as they were when they
 | `more-cases.tar.gz` | 27 | `core`, `conn`, `ops`, `fixes` | 05597703 and its fixes |
 | `later-cases.tar.gz` | 45 | `ledger`, `feeds`, `admin`, `mends` | 111da61e and its fixes |
 | `last-cases.tar.gz` | 133 | `audit`, `sinks`, `rescue`, `verify`, `retest`, `outlets`, and the output of `closing` | eca5c439 to 08242839 |
-| `limits-cases.tar.gz` | 44 | `limits-record`, `limits-bulk`, `limits-ranges`; then `limits-tap`, `limits-waits`, `limits-harm` | 4dd160dd; then its fixes, up to 58e8da6b |
+| `limits-cases.tar.gz` | 72 | `limits-record`, `limits-bulk`, `limits-ranges`; then `limits-tap`, `limits-waits`, `limits-harm`, `limits-rows`, `limits-last` | 4dd160dd; then its fixes, up to e209e1ad |
 
 | Rig | What it did | What succeeded it |
 |---|---|---|
