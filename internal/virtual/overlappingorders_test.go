@@ -37,11 +37,11 @@ func TestOverlappingOrdersChild(t *testing.T) {
 		require.NoError(a.t, err)
 		host := []string{info.Host}
 		for round := range 8 {
-			hides := round%2 == 0
+			hides, kept := round%2 == 0, oneOf(d, posts, likes)
 			orders := []func() error{
 				func() error { return n.HideHosts(a.ctx, host, hides) },
 				func() error {
-					return n.SetCollections(a.ctx, pick(hides, []string{oneOf(d, posts, likes)}, []string{"*"}))
+					return n.SetCollections(a.ctx, pick(hides, []string{kept}, []string{"*"}))
 				},
 			}
 			for range d.IntN(6) {
