@@ -46,6 +46,7 @@ A dagger marks a test that is expected to fail. The others have none yet.
 
 - **`TestSeeds/59` fails in about one run of a hundred, so fix it first.** It is traced, and `bugs/a-new-owner-trusts-a-reply-without-a-count.md` has the schedule and the fix to make.
 - **`TestSourceSeeds/39` failed once,** on crowded cores, and in none of over 400 repeats. An account that moved at 1:31 and was deleted at 2:25 was not purged at 12:45, and its next check was due at 14:03. That is five minutes after something at 9:03, perhaps a replayed `#identity`. K168's longer wait is the suspect.
+- `feed.TestAnErasureTakesAllThePagesOfALargeChangeThatWereReadAhead` failed once under the race detector, and in none of 60 repeats. By reading, the fake shard's lock outlasted `deafAfter`. It now runs in virtual time, which a second reader finds as strict.
 - `replica.TestAGroupThatMeetsAForkOfItselfDoesNotCrash` failed once, and in none of 1,020 repeats. By reading, the fork and the old group can win the same term, and then ignore each other.
 - `lake.TestRivalsSpoilNothingInAStoreThatTakesBothOfTwoWrites` found two bugs, and has passed only 65 times since.
 - These had fewer than 100 repeats: `TestDelaySeeds` (80), `TestNoStreamIsAwaitedForEver` (15), Tap's large random test (30), the settings' test (25), and the ClickHouse and PostgreSQL tests (11 to 32).

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -165,6 +166,10 @@ func TestOthersErasuresTakeNothingFromALargeChange(t *testing.T) {
 
 func TestAnErasureTakesAllThePagesOfALargeChangeThatWereReadAhead(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, eraseAChangeThatWasReadAhead) // The erasure holds the only shard for so long that, by a real clock, it may seem gone.
+}
+
+func eraseAChangeThatWasReadAhead(t *testing.T) {
 	node := newMemNode(t, 1)
 	s := &stalled{t: t, node: node, gone: node.load(1, 30_000)[0], service: NewService(node)}
 	sub, err := s.service.Open(t.Context(), Options{Name: "c", Spec: Spec{Detail: changelog.Full}})
