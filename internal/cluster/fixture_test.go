@@ -1,20 +1,14 @@
 package cluster_test
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"os/exec"
-	"regexp"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,26 +20,12 @@ import (
 	"github.com/larkfeed/atmirror/internal/cluster/clustertest"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
 	"github.com/larkfeed/atmirror/internal/replica"
+	"github.com/larkfeed/atmirror/internal/testenv"
 )
 
-// bubbleEnv is set in a process that was started for one test.
-const bubbleEnv = "ATMIRROR_TEST_BUBBLE"
-
 // inVirtualTime runs a test on a clock that stands still while any node has work, so busy cores make no node late.
-// The test gets a process to itself: a channel in one of Pebble's pools must not pass from one bubble to another.
 func inVirtualTime(t *testing.T, test func(*testing.T)) {
-	if os.Getenv(bubbleEnv) == "" {
-		t.Parallel()
-		only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=8m", "-test.run="+only)
-		child.Env = append(os.Environ(), bubbleEnv+"=1", "GOMAXPROCS=2", "GOGC=300", "GORACE=atexit_sleep_ms=0")
-		out, err := child.CombinedOutput()
-		t.Logf("%s", out)
-		require.NoError(t, err)
-		require.True(t, bytes.Contains(out, []byte(": "+t.Name()+" (")), "the test did not run")
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
+	testenv.Bubble(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(5 * time.Minute) })                   // Whatever outlasts this was leaked, and the bubble reports it.
 		time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))) // A bubble begins in 2000.
 		test(t)

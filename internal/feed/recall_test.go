@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -165,8 +164,7 @@ func TestOthersErasuresTakeNothingFromALargeChange(t *testing.T) {
 }
 
 func TestAnErasureTakesAllThePagesOfALargeChangeThatWereReadAhead(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, eraseAChangeThatWasReadAhead) // The erasure holds the only shard for so long that, by a real clock, it may seem gone.
+	testenv.Bubble(t, eraseAChangeThatWasReadAhead) // The erasure holds the only shard for so long that, by a real clock, it may seem gone.
 }
 
 func eraseAChangeThatWasReadAhead(t *testing.T) {
