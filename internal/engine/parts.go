@@ -67,5 +67,5 @@ func (n *Node) wireReads() {
 func (n *Node) yield() error { return n.yieldAs(n.ctx, sched.Upkeep) }
 
 func (n *Node) yieldAs(ctx context.Context, c sched.Class) error {
-	return sched.Yield(n.env.Sched.For(ctx, c), func() string { return n.cluster.Replicas().Health().Strain })
+	return sched.Yield(n.env.Sched.For(ctx, c), n.cluster.Replicas().Strain)
 }

@@ -80,3 +80,11 @@ func (g *group) whole(node uint64) bool { return g.host.Live(node) && g.appliedB
 func (g *group) caughtUp(node uint64, pr tracker.Progress) bool {
 	return g.host.Live(node) && pr.State == tracker.StateReplicate && pr.Match+caughtUpEntries >= g.hard.Commit
 }
+
+// Strain is that of Health. It takes no lock.
+func (h *Host) Strain() string {
+	if last := h.gauges.health.Load(); last != nil {
+		return last.Strain
+	}
+	return ""
+}

@@ -1,10 +1,11 @@
 package sched
 
 import (
+	"container/heap"
+	"container/list"
 	"context"
 	"math"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 )
@@ -36,9 +37,12 @@ type cores struct {
 
 	mu      sync.Mutex
 	queues  [classes]queue
-	waiting int
+	waiting int // in those
+	siding  siding
+	joined  uint64
 	clock   float64 // the turn of the class that had the last step
-	polling bool
+	timer   *time.Timer
+	wakeAt  time.Time // zero unless that is set
 	dealtAt time.Time
 	idleAt  time.Time // when a core was last idle, or nobody wanted one
 
@@ -51,14 +55,48 @@ type cores struct {
 }
 
 type queue struct {
-	waiters []*waiter // by rank
+	waiters waiters
 	turn    float64   // rises with each step, by less the more the class weighs
 	owedAt  time.Time // from when its floor owes it a step
 }
 
 type waiter struct {
+	class Class
 	rank  time.Time
+	nth   uint64
+	held  func() bool // may be nil
 	dealt chan struct{}
+	place int           // in its queue, or -1
+	aside *list.Element // in the siding, or nil
+}
+
+func (w *waiter) isHeld() bool { return w.held != nil && w.class > Repair && w.held() }
+
+// waiters implements heap.Interface.
+type waiters []*waiter
+
+func (q waiters) Len() int { return len(q) }
+
+func (q waiters) Less(i, j int) bool {
+	order := q[i].rank.Compare(q[j].rank)
+	return order < 0 || order == 0 && q[i].nth < q[j].nth
+}
+
+func (q waiters) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].place, q[j].place = i, j
+}
+
+func (q *waiters) Push(w any) {
+	w.(*waiter).place = len(*q)
+	*q = append(*q, w.(*waiter))
+}
+
+func (q *waiters) Pop() any {
+	last := len(*q) - 1
+	w := (*q)[last]
+	(*q)[last], *q, w.place = nil, (*q)[:last], -1
+	return w
 }
 
 func newCores(count int, p probe, flowing func(time.Time) bool) *cores {
@@ -66,10 +104,9 @@ func newCores(count int, p probe, flowing func(time.Time) bool) *cores {
 }
 
 // take waits for a step.
-func (c *cores) take(ctx context.Context, t *task) error {
-	w := &waiter{rank: t.began.Add(time.Duration(t.steps.Load()) * stepRank), dealt: make(chan struct{})}
-	class := t.classNow()
-	c.join(class, w)
+func (c *cores) take(ctx context.Context, t *task, held func() bool) error {
+	w := &waiter{class: t.classNow(), rank: t.began.Add(time.Duration(t.steps.Load()) * stepRank), held: held, dealt: make(chan struct{}), place: -1}
+	c.join(w)
 	select {
 	case <-w.dealt:
 		runtime.Gosched() // It may have a floor's step, on a core that others want.
@@ -77,7 +114,7 @@ func (c *cores) take(ctx context.Context, t *task) error {
 	default:
 	}
 	var hurried <-chan struct{}
-	if class > Repair {
+	if w.class > Repair {
 		hurried = t.hurried.Done()
 	}
 	select {
@@ -86,33 +123,38 @@ func (c *cores) take(ctx context.Context, t *task) error {
 	case <-hurried:
 	case <-ctx.Done():
 	}
-	if c.leave(class, w); ctx.Err() != nil {
+	if c.leave(w); ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return c.take(ctx, t)
+	return c.take(ctx, t, held)
 }
 
-func (c *cores) join(class Class, w *waiter) {
+func (c *cores) join(w *waiter) {
+	held := w.isHeld()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	q := &c.queues[class]
-	at, _ := slices.BinarySearchFunc(q.waiters, w, func(a, b *waiter) int {
-		if a.rank.After(b.rank) {
-			return 1
-		}
-		return -1
-	})
-	q.waiters, q.turn = slices.Insert(q.waiters, at, w), max(q.turn, c.clock)
-	c.waiting++
+	if c.joined, w.nth = c.joined+1, c.joined; held {
+		c.siding.add(w)
+	} else {
+		c.queueLocked(w)
+	}
 	c.dealLocked()
 }
 
-func (c *cores) leave(class Class, w *waiter) {
+func (c *cores) queueLocked(w *waiter) {
+	q := &c.queues[w.class]
+	heap.Push(&q.waiters, w)
+	q.turn = max(q.turn, c.clock)
+	c.waiting++
+}
+
+func (c *cores) leave(w *waiter) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	q := &c.queues[class]
-	if i := slices.Index(q.waiters, w); i >= 0 {
-		q.waiters = slices.Delete(q.waiters, i, i+1)
+	if w.aside != nil {
+		c.siding.remove(w)
+	} else if w.place >= 0 {
+		heap.Remove(&c.queues[w.class].waiters, w.place)
 		c.waiting--
 	}
 }
@@ -145,37 +187,52 @@ func (c *cores) chargeLocked(class Class, work time.Duration) {
 func (c *cores) dealLocked() {
 	now := time.Now()
 	c.steerLocked(now)
+	c.siding.look(now, c.queueLocked)
 	busy := float64(c.probe.busy())
 	if busy <= c.limit || now.Sub(c.dealtAt) > period {
 		c.idleAt = now
 	}
-	for c.dealtAt = now; ; busy++ {
+	for c.dealtAt = now; ; {
 		class, owed := c.nextLocked(now, busy)
 		if class == classes {
 			break
 		}
 		q := &c.queues[class]
+		w := heap.Pop(&q.waiters).(*waiter)
+		if c.waiting--; w.isHeld() {
+			c.siding.add(w)
+			continue
+		}
 		if !owed {
 			c.clock, q.owedAt = q.turn, now // What it gets beyond its floor is no debt.
 		} else if earliest := now.Add(-savedFloor); q.owedAt.Before(earliest) {
 			q.owedAt = earliest
 		}
 		c.chargeLocked(class, stepTime)
-		close(q.waiters[0].dealt)
-		q.waiters[0], q.waiters = nil, q.waiters[1:]
-		c.waiting--
+		close(w.dealt)
+		busy++
 	}
-	// Nothing tells of a core that live work has left.
-	if c.waiting > 0 && !c.polling {
-		c.polling = true
-		time.AfterFunc(stepTime/2, c.poll)
+	if c.waiting > 0 {
+		c.wakeLocked(now, stepTime/2) // Nothing tells of a core that other work has left.
+	} else if c.siding.waiters.Len() > 0 {
+		c.wakeLocked(now, lookEvery)
+	}
+}
+
+func (c *cores) wakeLocked(now time.Time, within time.Duration) {
+	if at := now.Add(within); c.wakeAt.IsZero() || at.Before(c.wakeAt) {
+		if c.wakeAt = at; c.timer == nil {
+			c.timer = time.AfterFunc(within, c.poll)
+		} else {
+			c.timer.Reset(within)
+		}
 	}
 }
 
 func (c *cores) poll() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.polling = false
+	c.wakeAt = time.Time{}
 	c.dealLocked()
 }
 

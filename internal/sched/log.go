@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -18,8 +16,6 @@ const (
 	// A sync is slow if it takes slowSync more than twice the quickest of the last syncMemory or so.
 	slowSync   = 15 * time.Millisecond
 	syncMemory = time.Minute
-	// strainPoll is how often work looks whether a strain has ended.
-	strainPoll = 20 * time.Millisecond
 )
 
 // logRoom bounds what stands in front of a live commit in the log, on the links between nodes, and at each replica's store.
@@ -63,31 +59,6 @@ func (l *logRoom) markupNow() float64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.markup
-}
-
-// Strain says why a store can take nothing but live commits and repairs now, or returns "".
-type Strain func() string
-
-// Yield is Step for work that is about to bring writes. Unless it is a repair, it first waits for a strain to end.
-func Yield(ctx context.Context, strain Strain) error {
-	if err := AwaitRoom(ctx, strain); err != nil {
-		return err
-	}
-	return Step(ctx)
-}
-
-// AwaitRoom is Yield without the step.
-func AwaitRoom(ctx context.Context, strain Strain) error {
-	for t := taskOf(ctx); t != nil && t.classNow() > Repair; {
-		why := strain()
-		if why == "" {
-			break
-		}
-		if t.notePause(why); !syncx.Sleep(ctx, strainPoll) {
-			break
-		}
-	}
-	return ctx.Err()
 }
 
 // Propose waits until so many rows and bytes may go into the log. The caller gives the

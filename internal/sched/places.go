@@ -2,12 +2,11 @@ package sched
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // longWait for a place shows that more is being downloaded than can be stored.
@@ -16,12 +15,11 @@ const longWait = 250 * time.Millisecond
 // places bounds the large changes that are being prepared, since they hold memory. Each class has one for each core.
 type places struct {
 	free    [classes]*semaphore.Weighted
-	overdue atomic.Int32        // loads that have waited longWait for one
-	first   *semaphore.Weighted // held by the first in line to begin, since thousands may wait
+	overdue atomic.Int32 // loads that have waited longWait for one
 }
 
 func newPlaces(cores int) *places {
-	p := &places{first: semaphore.NewWeighted(1)}
+	p := new(places)
 	for c := range p.free {
 		p.free[c] = semaphore.NewWeighted(int64(max(2, cores)))
 	}
@@ -33,6 +31,9 @@ func Place(ctx context.Context) (leave func(), err error) {
 	t := taskOf(ctx)
 	if t == nil {
 		return func() {}, ctx.Err()
+	}
+	if free := t.places.free[t.classNow()]; ctx.Err() == nil && free.TryAcquire(1) {
+		return sync.OnceFunc(func() { free.Release(1) }), nil
 	}
 	err = t.await(ctx, func(ctx context.Context, c Class) (err error) {
 		if c == Load {
@@ -51,17 +52,9 @@ func Place(ctx context.Context) (leave func(), err error) {
 
 // Begin is Yield for a download. A repo's commits wait from then on, so a load begins only while older ones are not queueing.
 func Begin(ctx context.Context, strain Strain) error {
-	if err := AwaitRoom(ctx, strain); err != nil {
-		return err
+	t := taskOf(ctx)
+	if t == nil || t.classNow() <= Repair {
+		return Step(ctx)
 	}
-	if t := taskOf(ctx); t != nil && t.classNow() > Repair {
-		release, err := hold(ctx, t.places.first, 1)
-		if err != nil {
-			return err
-		}
-		for t.places.overdue.Load() > 0 && t.link.flowing(time.Now()) && syncx.Sleep(ctx, strainPoll) {
-		}
-		release()
-	}
-	return Step(ctx)
+	return t.step(ctx, func() bool { return t.heeds(strain) || t.places.overdue.Load() > 0 && t.link.flowing(time.Now()) })
 }

@@ -31,20 +31,21 @@ const (
 	Repair               // a repo's commits wait for it
 	Rebuild              // snapshots, and backups
 	Merge                // merges and compactions
-	Load                 // first loads, with their keys and downloads
-	List                 // listings, which would otherwise crowd out the loads that they ask for
+	Keys                 // what first loads wait for: the directory's export, and the first reading of a list
+	Load                 // first loads, with their downloads
+	List                 // other listings
 	Upkeep               // the scrub, the eraser, scans and migrations
 	classes
 )
 
 func (c Class) String() string {
-	return [classes]string{"read", "repair", "rebuild", "merge", "load", "list", "upkeep"}[c]
+	return [classes]string{"read", "repair", "rebuild", "merge", "keys", "load", "list", "upkeep"}[c]
 }
 
 // shares has each class's weight, by which they divide the idle cores, and its floor, as a part of all cores.
 var shares = [classes]struct{ weight, floor float64 }{
 	Read: {16, 1.0 / 4}, Repair: {16, 1.0 / 8}, Rebuild: {8, 1.0 / 16}, Merge: {8, 1.0 / 8},
-	Load: {4, 1.0 / 16}, List: {1, 1.0 / 32}, Upkeep: {1, 1.0 / 64},
+	Keys: {16, 1.0 / 16}, Load: {4, 1.0 / 16}, List: {1, 1.0 / 32}, Upkeep: {1, 1.0 / 64},
 }
 
 // Scheduler admits one node's work.
@@ -145,11 +146,18 @@ func Do(ctx context.Context, work func() error) error {
 // Step waits until the work may use a core for another millisecond. Calls within that time cost next to nothing.
 // With a context that is not from For, it only reports whether that has ended.
 func Step(ctx context.Context) error {
-	t := taskOf(ctx)
-	if err := ctx.Err(); t == nil || err != nil || time.Since(t.began) < time.Duration(t.until.Load()) {
+	if t := taskOf(ctx); t != nil {
+		return t.step(ctx, nil)
+	}
+	return ctx.Err()
+}
+
+// step also waits while held, if that is not nil, unless the task is hurried.
+func (t *task) step(ctx context.Context, held func() bool) error {
+	if err := ctx.Err(); err != nil || time.Since(t.began) < time.Duration(t.until.Load()) && (held == nil || !held()) {
 		return err
 	}
-	if err := t.cores.take(ctx, t); err != nil {
+	if err := t.cores.take(ctx, t, held); err != nil {
 		return err
 	}
 	t.steps.Add(1)
@@ -182,7 +190,7 @@ const stepChores = 32
 // Each step joins the back of the queue, or a long page would hold up its whole class.
 func Chore(ctx context.Context, n int) {
 	if t := taskOf(ctx); t != nil && n%stepChores == 0 {
-		_ = t.cores.take(ctx, &task{class: t.classNow(), began: time.Now(), hurried: t.hurried}) // The chores go on if ctx ends.
+		_ = t.cores.take(ctx, &task{class: t.classNow(), began: time.Now(), hurried: t.hurried}, nil) // The chores go on if ctx ends.
 	}
 }
 
@@ -213,7 +221,11 @@ type pause struct {
 	at  time.Time
 }
 
-func (s *Scheduler) notePause(why string) { s.pause.Store(&pause{why, time.Now()}) }
+func (s *Scheduler) notePause(why string) {
+	if p := s.pause.Load(); p == nil || p.why != why || time.Since(p.at) > lookEvery {
+		s.pause.Store(&pause{why, time.Now()})
+	}
+}
 
 // Paused says why loads have had to wait in the last second, or returns "".
 func (s *Scheduler) Paused() string {
