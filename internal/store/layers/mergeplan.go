@@ -1,6 +1,7 @@
 package layers
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -118,44 +119,81 @@ func (p *planner) choose(u urgency, room int64) plan {
 	if p.pressed && len(p.toRewrite()) > 0 && !p.busy[p.layers[0].layerID] {
 		return plan{} // The rewrite cannot begin while any of its layers is in another merge.
 	}
-	var widest, cheapest plan
-	idle := 0
-	rest := p.layers
+	layers := p.layers
 	if u == spare && p.indexed() {
-		rest = rest[:p.covered] // The index is about to take the others.
+		layers = layers[:p.covered] // The index is about to take the others.
 	}
-	for ; len(rest) > 0; rest = rest[1:] {
-		if idle == 0 {
-			idle = p.idle(rest)
-		}
-		if found := p.gathering(rest[:min(idle, mostInputs)], room); len(found.inputs) > len(widest.inputs) {
-			widest = found
-		}
-		var this plan
-		var largest, large int64
-		for i, l := range rest[:min(idle, mostInputs)] {
-			if this = (plan{inputs: rest[:i+1], bytes: this.bytes + l.bytes}); this.bytes > room {
-				break
-			} else if u == spare && l.repo != 0 && p.indexed() {
-				break // One repo's stage costs no other repo a read, and is no larger than it would be in a merged layer.
-			}
-			if largest = max(largest, l.bytes); !l.small() {
-				large++
-			}
-			growth := float64(this.bytes) / float64(largest)
-			if growth >= p.patience().growth && (large >= mergeLayers || this.bytes >= mergeBytes) && i >= len(widest.inputs) {
-				widest = this
-			}
-			if i > 0 && (growth >= spareGrowth || this.bytes <= leastMergeBytes) && this.worth() > cheapest.worth() {
-				cheapest = this
+	var widest, cheapest plan
+	if u == due {
+		for idle := range p.idleFromEach(layers) {
+			if len(idle) > len(widest.inputs) {
+				widest = wider(wider(widest, p.gathering(idle, room)), p.growing(idle, room))
 			}
 		}
-		idle = max(idle-1, 0)
+		if widest.inputs != nil || len(p.layers)-len(p.busy) < p.patience().crowded {
+			return widest
+		}
 	}
-	if u == spare || widest.inputs == nil && len(p.layers)-len(p.busy) >= p.patience().crowded {
-		return cheapest
+	for idle := range p.idleFromEach(layers) {
+		cheapest = cheaper(cheapest, idle, room, u == spare && p.indexed())
+	}
+	return cheapest
+}
+
+// idleFromEach yields, for each layer that may be merged, the most layers that a merge which begins with it may have.
+func (p *planner) idleFromEach(layers []Layer) iter.Seq[[]Layer] {
+	return func(yield func([]Layer) bool) {
+		for idle := 0; len(layers) > 0; layers, idle = layers[1:], max(idle-1, 0) {
+			if idle == 0 {
+				idle = p.idle(layers)
+			}
+			if idle > 1 && !yield(layers[:min(idle, mostInputs)]) {
+				return
+			}
+		}
+	}
+}
+
+func wider(a, b plan) plan {
+	if len(b.inputs) > len(a.inputs) {
+		return b
+	}
+	return a
+}
+
+// growing returns the widest merge of any layers that is due, and begins with the first of these.
+func (p *planner) growing(layers []Layer, room int64) (widest plan) {
+	var bytes, largest, large int64
+	growth := p.patience().growth
+	for i := range layers {
+		l := &layers[i]
+		if bytes, largest = bytes+l.bytes, max(largest, l.bytes); bytes > room {
+			break
+		} else if !l.small() {
+			large++
+		}
+		if (large >= mergeLayers || bytes >= mergeBytes) && float64(bytes) >= growth*float64(largest) {
+			widest = plan{inputs: layers[:i+1], bytes: bytes}
+		}
 	}
 	return widest
+}
+
+// cheaper returns a merge that begins with the first of some layers, if one is worth more than best.
+func cheaper(best plan, layers []Layer, room int64, sparesStages bool) plan {
+	var bytes, largest int64
+	worth := best.worth()
+	for i := range layers {
+		l := &layers[i]
+		// One repo's stage costs no other repo a read, and is no larger than it would be in a merged layer.
+		if bytes, largest = bytes+l.bytes, max(largest, l.bytes); bytes > room || sparesStages && l.repo != 0 {
+			break
+		}
+		if this := (plan{inputs: layers[:i+1], bytes: bytes}); i > 0 && this.worth() > worth && (float64(bytes) >= spareGrowth*float64(largest) || bytes <= leastMergeBytes) {
+			best, worth = this, this.worth()
+		}
+	}
+	return best
 }
 
 func (l *Layer) small() bool { return l.bytes < smallBytes || l.tag == kv.TagOpened }
@@ -163,13 +201,15 @@ func (l *Layer) small() bool { return l.bytes < smallBytes || l.tag == kv.TagOpe
 // gathering returns the widest merge of small layers that is due, and begins with the first of these.
 func (p *planner) gathering(layers []Layer, room int64) (widest plan) {
 	var count, bytes, largest int64
-	for i, l := range layers {
-		if i > 0 && p.passable[l.layerID] {
+	gathered := int64(p.patience().gathered)
+	for i := range layers {
+		l := &layers[i]
+		if i > 0 && !l.small() && p.passable[l.layerID] {
 			continue
 		} else if count, bytes, largest = count+1, bytes+l.bytes, max(largest, l.bytes); !l.small() || bytes > room {
 			break
 		}
-		if float64(bytes) >= gatherGrowth*float64(largest) && (count >= int64(p.patience().gathered) || bytes >= gatherBytes) {
+		if (count >= gathered || bytes >= gatherBytes) && float64(bytes) >= gatherGrowth*float64(largest) {
 			widest = plan{layers[:i+1], bytes, p.passable}
 		}
 	}

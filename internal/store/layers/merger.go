@@ -254,6 +254,8 @@ type candidate struct {
 	shard   store.Shard
 	guard   Guard
 	format1 bool // it has app rows of that format
+	// vain has, for each urgency, the most room in which it has had no plan. Each job's end brings another look at all shards.
+	vain [take]int64
 }
 
 func (m *Merger) surveyAll() {
@@ -414,7 +416,11 @@ func (m *Merger) Borrowed() uint64 {
 // choose returns the first candidate's plan, or for spare merges the best of all.
 func choose(candidates []*candidate, u urgency, room int64) (chosen *candidate, best plan) {
 	for _, c := range candidates {
-		if p := c.choose(u, room); p.inputs != nil && (chosen == nil || p.worth() > best.worth()) {
+		if room <= c.vain[u] {
+			continue
+		} else if p := c.choose(u, room); p.inputs == nil {
+			c.vain[u] = room
+		} else if chosen == nil || p.worth() > best.worth() {
 			if chosen, best = c, p; u != spare {
 				break
 			}
