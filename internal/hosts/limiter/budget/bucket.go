@@ -29,6 +29,7 @@ type bucket struct {
 	askedToWait Time // likewise, by Retry-After
 	shut        *shutdown
 
+	heir     heir
 	shedding shedding
 	quota    quota
 	tally    tally
@@ -71,7 +72,7 @@ func newBucket() bucket { return bucket{pace: newPace(firstRate)} }
 func (b *bucket) probing() bool { return !b.heard || b.shut != nil }
 
 func (b *bucket) ready(now Time, outstanding, overdue int, urgent, alone bool) Time {
-	if at := b.quota.ready(now, outstanding); at > now {
+	if at := max(b.quota.ready(now, outstanding), b.heir.next); at > now {
 		return max(at, b.paused)
 	}
 	at := max(b.paused, b.ledger.ready(now, outstanding, overdue, urgent))
@@ -97,6 +98,7 @@ func (b *bucket) evenly() bool { return (b.byAddress || b.sliding) && b.ledger.l
 
 func (b *bucket) take(now Time) {
 	b.ledger.take(now)
+	b.heir.take(now, &b.ledger)
 	b.pace.take(now)
 	if b.evenly() {
 		b.even.take(now, b.ledger.limit-b.ledger.hidden, b.ledger.window)
@@ -105,6 +107,7 @@ func (b *bucket) take(now Time) {
 
 func (b *bucket) giveBack() {
 	b.pace.tokens++
+	b.heir.giveBack()
 	if b.evenly() {
 		b.even.giveBack(b.ledger.limit-b.ledger.hidden, b.ledger.window)
 	}

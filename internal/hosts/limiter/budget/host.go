@@ -331,7 +331,11 @@ func (h *Host) Observe(now Time, r Report) {
 			b.ledger.notStated(granted)
 		}
 	default:
-		b.heard = b.heard || h.first < r.Ticket && r.Ticket <= h.ticket
+		if h.first < r.Ticket && r.Ticket <= h.ticket {
+			if b.heard = true; r.Limit > 0 {
+				b.heir = heir{}
+			}
+		}
 		h.sharing.giveWay(now, b, r, granted)
 		if ended := b.answered(now, r, granted, rt.timing.lateness(now, r)); ended != nil {
 			h.reopened(now, b, ended, r, granted)

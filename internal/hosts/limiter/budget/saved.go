@@ -88,7 +88,7 @@ func (h *Host) Restore(start Time, s Saved) {
 	}
 	for r, saved := range s.Buckets {
 		b := &h.buckets[r]
-		b.heard = false
+		b.heard, b.heir = false, heir{until: start + saved.Window}
 		b.overruns, b.overrunAt, b.sliding = saved.Overruns, start, saved.Overruns >= slidingOverruns
 		b.byAddress, b.even = saved.ByAddress, even{next: start}
 		b.ledger = ledger{limit: saved.Limit, hidden: saved.Hidden, window: saved.Window, remaining: saved.Limit}
