@@ -238,7 +238,7 @@ func (r *Repo) missedByHost(w World, c Claim, by Party) {
 		r.PollAt = end
 	}
 	if r.awaitsAnnounced(w) {
-		if r.Check, r.CheckAt = true, r.AnnouncedAt.Add(maxLag); r.exportCovers(w) {
+		if r.Check, r.CheckAt = true, r.announcedShows(w); r.exportCovers(w) {
 			r.CheckAt = min(r.CheckAt, max(w.Now+(w.Now-r.AnnouncedAt), w.Now.Add(2*dateMargin))) // The export may settle it sooner.
 		}
 	}

@@ -81,7 +81,16 @@ func (r *Repo) mayHaveMoved(w World) bool {
 	return betweenHosts || r.hasJustMoved() || !r.trusted() || !recent(w, r.ResolvedAt) || r.awaitsAnnounced(w) || !r.knownUpToDenial(w)
 }
 
-func (r *Repo) awaitsAnnounced(w World) bool { return r.expectsChange(w) && !r.showedAnnounced() }
+func (r *Repo) awaitsAnnounced(w World) bool {
+	return r.expectsChange(w) && !r.showedAnnounced() && w.Now < r.announcedShows(w)
+}
+
+// announcedShows is when the directory must have shown the operation of the last #identity event. A stream can
+// replay an event at any time, so its date counts. That may be wrong, so it counts only back to the denial.
+func (r *Repo) announcedShows(w World) Time {
+	made := (r.AnnouncedFor + w.Ahead).Add(2 * dateMargin)
+	return min(r.AnnouncedAt, max(made, r.DeniedAt)).Add(maxLag)
+}
 
 // awaitsDirectory reports whether a purge waits for the export to go on, or for a later lookup.
 func (r *Repo) awaitsDirectory(w World) bool {

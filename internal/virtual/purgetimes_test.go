@@ -1,11 +1,14 @@
 package virtual
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/larkfeed/atmirror/internal/atp"
 )
 
 func TestADeletedAccountIsHiddenAndPurgedInTime(t *testing.T) {
@@ -48,6 +51,30 @@ func purgeTimeStories() (all []story) {
 				time.Sleep(pick(busy && !p.moved, 0, wait) + 20*time.Second - time.Since(began))
 				require.False(m.t, m.info(p).Loaded)
 				require.Equal(m.t, deleted, m.info(p).Status)
+			}})
+		}
+	}
+	return append(all, replayedMoveStories()...)
+}
+
+// replayedMoveStories have a stream tell of a move again, while the deletion that followed it waits for the directory.
+func replayedMoveStories() (all []story) {
+	for _, after := range []time.Duration{4*time.Minute + 50*time.Second, 6*time.Minute + 30*time.Second, 8*time.Minute + 25*time.Second} {
+		for _, deletionToo := range []bool{false, true} {
+			all = append(all, story{fmt.Sprint("a move is replayed after ", after, pick(deletionToo, ", with the deletion", "")), func(m *mirror) {
+				m.load()
+				p := m.people[0]
+				m.with(func() { m.move(p, deleted) })
+				m.converge()
+				m.with(func() { m.setStatus(p, deleted) })
+				time.Sleep(after)
+				m.with(func() {
+					if m.publish(p, func(seq atp.Seq) []byte { return p.IdentityFrame(seq, "") }); deletionToo {
+						m.setStatus(p, deleted)
+					}
+				})
+				time.Sleep(8*time.Minute + 50*time.Second - after)
+				require.False(m.t, m.info(p).Loaded, "%+v", m.info(p))
 			}})
 		}
 	}
