@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
-	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
-// Most of a commit's cost is checks that need nothing of the repo but its key. So they are made before the
-// commit's turn in the repo's queue, on any core. Otherwise one core would cap a repo at 5,000 commits a second,
+// Most of a commit's cost is checks that need nothing of the repo but its key. So if the repo's queue is busy, they are made before the
+// commit's turn in it, on any core. Otherwise one core would cap a repo at 5,000 commits a second,
 // and working off an inbox would take nearly as long as filling it. The key is a guess, which the queue tests.
 
 // runFrames live commits are checked one after another, which takes about a millisecond. They share
@@ -26,7 +25,7 @@ type checkHints struct {
 }
 
 func (r *repo) look() checkHints {
-	if r.Deferring() || r.awaitsLookup() {
+	if !r.Loaded() && !r.Fetching || r.Deferring() || r.awaitsLookup() {
 		return checkHints{}
 	}
 	return checkHints{r.Key, r.Rev}
@@ -47,42 +46,58 @@ func (l *Leader) hintsFor(did string) checkHints {
 	return r.look()
 }
 
-// checkInRuns returns a function that waits for each frame's event, which is nil if the frame is malformed.
-func (l *Leader) checkInRuns(frames []firehose.Frame) (event func(i int) (_ *verify.Event, checked time.Time)) {
-	events := make([]*verify.Event, len(frames))
-	var waits []func()
-	ends := make([]time.Time, len(frames)/runFrames+1)
-	for first := 0; first < len(frames); first += runFrames {
-		check := func() {
-			ends[first/runFrames] = l.checkRun(frames[first:min(first+runFrames, len(frames))], events[first:])
+// liveEvent is a frame of the stream on its way through its checks. Whoever comes first makes them.
+type liveEvent struct {
+	*verify.Event
+	arrived time.Time
+	once    sync.Once
+	checked time.Time
+}
+
+func (l *Leader) check(ev *liveEvent, hints func() checkHints) {
+	ev.once.Do(func() {
+		times, began := &l.env.Stats.Stages, time.Now()
+		if ev.Kind == verify.KindCommit {
+			if key := hints().keyFor(ev.Event); key != "" {
+				ev.Prepare(key)
+			}
 		}
-		waits = append(waits, l.env.Pool.Start(sched.Commits, frames[first].At, check))
-	}
-	return func(i int) (*verify.Event, time.Time) {
-		waits[i/runFrames]()
-		return events[i], ends[i/runFrames]
+		ev.checked = time.Now()
+		times.Observe(stages.Dispatch, began.Sub(ev.arrived), 1)
+		times.Observe(stages.Verify, ev.checked.Sub(began), 1)
+	})
+}
+
+// runs has the events of a batch that join busy queues checked ahead.
+type runs struct {
+	l     *Leader
+	next  []*liveEvent
+	waits []func()
+}
+
+func (r *runs) add(ev *liveEvent) {
+	if r.next = append(r.next, ev); len(r.next) == runFrames {
+		r.start()
 	}
 }
 
-func (l *Leader) checkRun(frames []firehose.Frame, events []*verify.Event) (ended time.Time) {
-	times, began := &l.env.Stats.Stages, time.Now()
-	times.Observe(stages.Dispatch, began.Sub(frames[0].At), len(frames))
-	var keys [runFrames]verify.Key
-	for i, f := range frames {
-		if ev, err := verify.ParseEvent(f.Data); err == nil {
-			if events[i] = ev; ev.Kind == verify.KindCommit {
-				keys[i] = l.hintsFor(ev.DID).keyFor(ev)
-			}
+func (r *runs) start() {
+	l, events := r.l, r.next
+	r.next, r.waits = nil, append(r.waits, l.env.Pool.Start(sched.Commits, events[0].arrived, func() {
+		for _, ev := range events {
+			l.check(ev, func() checkHints { return l.hintsFor(ev.DID) })
 		}
+	}))
+}
+
+// finish waits for the checks, so that a backlog stays in the ring. The few that make no run are left to their queues.
+func (r *runs) finish() {
+	if len(r.next) > runFrames/4 {
+		r.start()
 	}
-	for i, key := range keys {
-		if key != "" {
-			events[i].Prepare(key)
-		}
+	for _, wait := range r.waits {
+		wait()
 	}
-	ended = time.Now()
-	times.Observe(stages.Verify, ended.Sub(began), len(frames))
-	return ended
 }
 
 // keyFor returns the key to check ev with, or none if the checks would be wasted.

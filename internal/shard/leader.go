@@ -80,7 +80,8 @@ type Leader struct {
 	settings      settingsState
 
 	mu      sync.Mutex
-	repos   map[string]*repo // those with work in hand
+	repos   map[string]*repo              // those with work in hand
+	rounds  struct{ live, chores *round } // that others may still join
 	stopped bool
 	wg      sync.WaitGroup
 }

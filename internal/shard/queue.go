@@ -23,7 +23,10 @@ type message struct {
 	done func(last *entry.Ticket)
 }
 
-// queued is a message and, unless it is a chore, when its frame or its caller arrived.
+// beforeAll dates a call. The repo's later frames wait behind it, so under the present date they would wait out a backlog twice.
+var beforeAll = time.Unix(0, 0)
+
+// queued is a message and, unless it is a chore, when its frame arrived.
 type queued struct {
 	message
 	arrived time.Time
@@ -38,7 +41,11 @@ func (l *Leader) send(did string, m message) { l.sendLive(did, time.Time{}, m) }
 func (l *Leader) sendLive(did string, arrived time.Time, m message) {
 	l.mu.Lock()
 	r := l.enqueueLocked(did, queued{m, arrived})
-	if r != nil && !r.working && (len(r.queue) == 1 || !arrived.IsZero() && !r.offered) {
+	switch {
+	case r == nil || r.working:
+	case len(r.queue) == 1:
+		r.offerInRoundLocked()
+	case !arrived.IsZero() && !r.offered:
 		r.offerLocked()
 	}
 	if l.mu.Unlock(); r == nil {
@@ -64,12 +71,17 @@ func (l *Leader) enqueueLocked(did string, m queued) *repo {
 	return r
 }
 
-// offerLocked gives the queue the place of its oldest live message. The chores before that go with it.
-func (r *repo) offerLocked() {
-	lane, since := sched.Chores, time.Time{}
-	if i := slices.IndexFunc(r.queue, queued.isLive); i >= 0 {
-		lane, since, r.offered = sched.Commits, r.queue[i].arrived, true
+// placeLocked returns the queue's place in the pool, which is that of its first live message. The chores before that go with it.
+func (r *repo) placeLocked() (sched.Lane, time.Time) {
+	i := slices.IndexFunc(r.queue, queued.isLive)
+	if r.offered = i >= 0; !r.offered {
+		return sched.Chores, time.Time{}
 	}
+	return sched.Commits, r.queue[i].arrived
+}
+
+func (r *repo) offerLocked() {
+	lane, since := r.placeLocked()
 	r.l.env.Pool.Go(lane, since, func(w *sched.Worker) {
 		r.l.mu.Lock()
 		messages := r.takeLocked(turnMessages)
@@ -100,9 +112,7 @@ func (r *repo) work(w *sched.Worker, messages []queued) {
 	l := r.l
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if r.working = false; r.Loaded() || r.Fetching {
-		r.hints = r.look()
-	}
+	r.working, r.hints = false, r.look()
 	if len(r.queue) > 0 {
 		r.offerLocked()
 		return
@@ -125,7 +135,7 @@ func (l *Leader) isRunning(did string) bool {
 func (l *Leader) call(did string, step func(*repo)) (*entry.Ticket, error) {
 	done := make(chan *entry.Ticket, 1)
 	l.mu.Lock()
-	r := l.enqueueLocked(did, queued{message{step, func(t *entry.Ticket) { done <- t }}, time.Now()})
+	r := l.enqueueLocked(did, queued{message{step, func(t *entry.Ticket) { done <- t }}, beforeAll})
 	if r == nil {
 		l.mu.Unlock()
 		return nil, entry.ErrStopped

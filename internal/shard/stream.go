@@ -147,10 +147,10 @@ func (s *stream) open() (cursor atp.Seq, lost bool) {
 // deal queues a batch's frames for their repos, as far as room allows at a time.
 func (s *stream) deal(batch firehose.Batch, behind bool, room *semaphore.Weighted, roomBytes int64) error {
 	l, b := s.l, s.begin(batch, behind)
-	event := l.checkInRuns(batch.Frames)
+	ahead := runs{l: l}
 	for i, f := range batch.Frames {
-		ev, checked := event(i)
-		if ev == nil {
+		ev, err := verify.ParseEvent(f.Data)
+		if err != nil {
 			l.env.Stats.Rejected.Add(1)
 			s.finish(b)
 			continue
@@ -161,8 +161,10 @@ func (s *stream) deal(batch firehose.Batch, behind bool, room *semaphore.Weighte
 		l.awaitDate(ev.Rev)
 		// The last has waited least for the beat. A backlog's batch can take seconds, in which the node must not seem idle.
 		sampled := (len(batch.Frames)-1-i)%runFrames == 0 && ev.Kind == verify.KindCommit
-		weight := int64(len(f.Data))
-		if !l.isRunning(ev.DID) {
+		weight, live := int64(len(f.Data)), &liveEvent{Event: ev, arrived: f.At}
+		if l.isRunning(ev.DID) {
+			ahead.add(live)
+		} else {
 			weight = max(weight, roomBytes/reposInHand)
 		}
 		if err := room.Acquire(l.ctx, weight); err != nil {
@@ -172,19 +174,21 @@ func (s *stream) deal(batch firehose.Batch, behind bool, room *semaphore.Weighte
 			if sampled {
 				r.noteAge(s.source.Origin, ev.Rev, f.At)
 			}
+			l.check(live, r.look)
 			began, held := time.Now(), r.Rev
 			r.afterGap(gap, ev)
 			if !behind {
 				s.noteLateness(r.Host, ev, f)
 			}
 			if r.take(s, ev, f); r.Rev != held {
-				l.timeCommit(ev.Rev, f.At, checked, began)
+				l.timeCommit(ev.Rev, f.At, live.checked, began)
 			}
 		}, func(*entry.Ticket) {
 			room.Release(weight)
 			s.finish(b)
 		}})
 	}
+	ahead.finish()
 	if s.movedAt.Store(l.clock.now()); b.date != 0 {
 		s.date.Store(b.date)
 	}
