@@ -56,7 +56,7 @@ func TestPins(t *testing.T) {
 			_, err := d.Finish(true)
 			require.NoError(t, err)
 			s := Stack{open: Layer{layerID: layerID{kv.TagOpened, 5}}, mark: [leadMarkLen]byte{6}, repos: map[uint32]bool{}}
-			s.known.setHead(layerHead{open: s.open.id})
+			s.known.setHead(layerHead{open: s.open.id}, 0)
 			s.Add(w, change, 3, 1)
 		})
 	}

@@ -53,7 +53,7 @@ func Restack(db *pebble.DB, w *store.Writes, now actor.Time) (*Stack, error) {
 		return nil, err
 	}
 	binary.BigEndian.PutUint64(s.mark[:], rand.Uint64()) //nolint:gosec // It need only differ.
-	s.known.setHead(r.list.layerHead)
+	s.known.setHead(r.list.layerHead, 0)
 	switch {
 	case used: // It stays as it is, so that the lead waits for no reading, and begins even if a row is damaged.
 		s.open.bytes, s.open.since = openBytes/2, now.Add(-openFor) // Neither is stored.
@@ -174,13 +174,16 @@ func (s *Stack) publish(w *store.Writes, l Layer) {
 	c := codec.Codec{Writing: true}
 	codeLayer(&c, &l)
 	w.Set(listKey(w.Shard, listPublished).U64(s.published), c.Out)
-	s.putHead(w)
+	s.putHeadAfter(w, l.repo)
 }
 
-func (s *Stack) putHead(w *store.Writes) {
+func (s *Stack) putHead(w *store.Writes) { s.putHeadAfter(w, 0) }
+
+// putHeadAfter follows a stage that has rows of one repo alone, unless that is 0.
+func (s *Stack) putHeadAfter(w *store.Writes, repo uint32) {
 	head := layerHead{s.open.id, s.published, s.backups, s.cuts}
 	putHead(w, head)
-	s.known.setHead(head)
+	s.known.setHead(head, repo)
 }
 
 // unplacedKey appends the key that a row has in a change, before Add puts it in a bundle.

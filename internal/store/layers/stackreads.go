@@ -1,6 +1,7 @@
 package layers
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -17,7 +18,10 @@ type knownRows struct {
 	mu      sync.Mutex
 	head    layerHead
 	private map[string][]byte // the open layer's; nil for a deletion
-	closed  []Layer           // as the store has shown them with head, or else nil; merges may have replaced some since
+	closed  []Layer           // as the store has shown them, or else nil; merges may have replaced some since
+	// Every layer after the first listed is one repo's stage, which no other repo reads. lacks has each such repo's last.
+	listed uint64
+	lacks  map[uint32]uint64
 	// recent has the present values of keys that were lately written or sought, and recentRepos at least their repos.
 	recent      *store.RowCache
 	recentRepos roaring.Bitmap
@@ -28,6 +32,9 @@ const recentBytes, recentValueBytes = 4 << 20, 256
 
 // keptSummaryBytes of a shard's newest summaries are kept at hand. The others come from their cache, which all cores share.
 const keptSummaryBytes = 1 << 20
+
+// mostLacking stages may follow the list before it is given up.
+const mostLacking = 1024
 
 // What starts a row in recent.
 const recentUnknown, recentAbsent, recentPresent = 0, 1, 2
@@ -79,24 +86,31 @@ func (n *knownRows) staged(repo uint32) {
 	}
 }
 
-func (n *knownRows) setHead(head layerHead) {
+// setHead follows each change of the list. repo is 0 unless that only adds a stage of the repo.
+func (n *knownRows) setHead(head layerHead, repo uint32) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if head.open != n.head.open {
 		n.private = map[string][]byte{}
 	}
-	if n.head, n.closed = head, nil; n.recent != nil {
+	if repo != 0 && len(n.lacks) < mostLacking {
+		n.lacks[repo] = head.published
+	} else {
+		n.closed, n.listed, n.lacks = nil, head.published, map[uint32]uint64{}
+	}
+	if n.head = head; n.recent != nil {
 		n.recent.Expire()
 	}
 }
 
-// Learn lets Private use the list that r has read, if that has all the layers so far. It may be called at any time.
+// Learn lets Private use the list that r has read, if that has all the shared layers so far. It may be called at any time.
 func (s *Stack) Learn(r *AppRows) {
 	n := &s.known
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if r.list.layerHead == n.head {
-		n.closed = append([]Layer{}, r.list.closed...)
+	if r.list.open == n.head.open && r.list.published >= n.listed {
+		n.closed, n.listed = append([]Layer{}, r.list.closed...), r.list.published
+		maps.DeleteFunc(n.lacks, func(_ uint32, last uint64) bool { return last <= n.listed })
 		room := int64(keptSummaryBytes)
 		for i := range slices.Backward(n.closed) {
 			l := &n.closed[i]
@@ -112,18 +126,24 @@ func (s *Stack) Learn(r *AppRows) {
 // Private returns the value of a row's key as of the stack's last write. It reports false
 // if it is no private key, or the store must be asked. It may be called at any time.
 func (s *Stack) Private(v store.View, k []byte) (value []byte, known bool) {
-	n, name := &s.known, string(k)
+	if appKind(k) != kindPrivate {
+		return nil, false
+	}
+	n, name, repo := &s.known, string(k), repoOf(k)
 	n.mu.Lock()
 	value, found := n.recallLocked(name)
-	closed, head := n.closed, n.head
+	closed, head, lacks := n.closed, n.head, n.lacks[repo] != 0
 	n.mu.Unlock()
-	if found || closed == nil || appKind(k) != kindPrivate {
+	if found || closed == nil || lacks {
 		return value, found
 	}
-	r, one, repo, sought := AppRows{view: v}, make([]Layer, 1), repoOf(k), false
+	r, one, sought := AppRows{view: v}, make([]Layer, 1), false
 	for i := len(closed) - 1; i >= 0 && !found && r.err == nil; i-- {
+		if closed[i].repo != 0 && closed[i].repo != repo {
+			continue
+		}
 		one[0] = closed[i]
-		if l := &one[0]; (l.repo == 0 || l.repo == repo) && (!l.inBlocks() || r.summary(l).mayHave(k)) && r.mayHold(l, repo) {
+		if l := &one[0]; (!l.inBlocks() || r.summary(l).mayHave(k)) && r.mayHold(l, repo) {
 			sought = true
 			if value, found = r.newest(one, k); !found && !r.isStillStored(l) {
 				r.fail(errInputsGone)

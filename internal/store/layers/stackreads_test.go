@@ -51,3 +51,25 @@ func TestALeadersQuickReadIsRightOrGivesUp(t *testing.T) {
 		require.Greater(t, answered[true], 400)
 	})
 }
+
+// During a backfill the store never shows all the stages that the leader has published.
+func TestOtherReposStagesDoNotStopALeadersQuickReads(t *testing.T) {
+	storetest.EachSeed(t, 1, func(t *testing.T, d *storetest.Disk) {
+		m := NewAppModel(d).Lead()
+		m.Draft(1, 500, 1).Publish()
+		before, err := OpenAppRows(m.View)
+		require.NoError(t, err)
+		defer before.Close()
+		isQuick := func(repo uint32) bool {
+			_, known := m.Stack.Private(m.View, Space{testApps[0], repo}.private(nil, []byte("never written")))
+			return known
+		}
+		for _, loaded := range []uint32{2, 3} {
+			m.Draft(loaded, 500, 1).Publish()
+			require.False(t, isQuick(loaded))
+			m.Stack.Learn(before)
+			require.True(t, isQuick(1))
+			require.False(t, isQuick(loaded), "the list lacks its stage")
+		}
+	})
+}
