@@ -55,7 +55,7 @@ func GrowStack() { largeFrame(-1) }
 //go:noinline
 func largeFrame(index int) byte { // The result keeps the frame from being optimized away.
 	if index >= 0 {
-		var frame [12 << 10]byte
+		var frame [24 << 10]byte
 		return frame[index]
 	}
 	return 0

@@ -13,7 +13,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/stages"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -277,12 +276,19 @@ func (l *Log) NewRepo() (id uint32) {
 	return id
 }
 
-func (l *Log) tick() {
-	syncx.GrowStack()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.open != nil && l.ctx.Err() == nil {
-		l.closeLocked()
+// closeWhenDue lasts as long as the lead, since a goroutine for each entry would grow its stack each time.
+func (l *Log) closeWhenDue(due <-chan time.Time) {
+	for {
+		select {
+		case <-due:
+		case <-l.ctx.Done():
+			return
+		}
+		l.mu.Lock()
+		if l.open != nil && l.ctx.Err() == nil {
+			l.closeLocked()
+		}
+		l.mu.Unlock()
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	stretchRate = 1000
 	maxStretch  = 5
 	rateWindow  = 250 * time.Millisecond
+	// A node that falls behind may apply fewer commits than before. So the spacing also grows for each stretchAge that a commit has waited.
+	stretchAge = 250 * time.Millisecond
 )
 
 // Spacing trades lag for CPU as a node gets busy. An entry costs about as much
@@ -33,18 +35,19 @@ type Spacing struct {
 	stretch time.Duration
 }
 
-// every takes the node's count of commits, and says how far apart entries with live commits should be.
-func (s *Spacing) every(commits int64, now time.Time) time.Duration {
+// every takes the node's count of commits and the arrival of one, and says how far apart entries with such commits should be.
+func (s *Spacing) every(commits int64, arrived, now time.Time) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if elapsed := now.Sub(s.since); elapsed >= rateWindow {
 		perCore := float64(commits-s.commits) / elapsed.Seconds() / float64(runtime.GOMAXPROCS(0))
-		s.since, s.commits, s.stretch = now, commits, min(time.Duration(perCore/stretchRate), maxStretch-1)
+		s.since, s.commits, s.stretch = now, commits, time.Duration(perCore/stretchRate)
 	}
-	if s.stretch == 0 {
+	stretch := min(max(s.stretch, now.Sub(arrived)/stretchAge), maxStretch-1)
+	if stretch == 0 {
 		return s.least() / 2 // A commit that has just missed an entry does not wait for a whole beat.
 	}
-	return s.least() * (1 + s.stretch)
+	return s.least() * (1 + stretch)
 }
 
 func (s *Spacing) least() time.Duration { return cmp.Or(s.Least, Every) }
@@ -58,7 +61,7 @@ func (l *Log) scheduleLocked(liveCommit bool) {
 		return
 	}
 	if e.submitted = append(e.submitted, now); len(e.submitted) == 1 {
-		l.closeWithinLocked(l.Spacing.every(l.Stats.Commits.Load(), now), now)
+		l.closeWithinLocked(l.Spacing.every(l.Stats.Commits.Load(), e.ticket.arrivals[0], now), now)
 	}
 }
 
@@ -80,7 +83,8 @@ func (l *Log) closeWithinLocked(every time.Duration, now time.Time) {
 		return
 	}
 	if l.open.due = due; l.timer == nil {
-		l.timer = time.AfterFunc(wait, l.tick)
+		l.timer = time.NewTimer(wait)
+		go l.closeWhenDue(l.timer.C)
 	} else {
 		l.timer.Reset(wait)
 	}

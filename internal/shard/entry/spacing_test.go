@@ -74,6 +74,19 @@ func TestOnlyABusyNodesLiveCommitsWaitLongerForTheirEntry(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsBehindSpacesItsEntriesHoweverFewCommitsItApplies(t *testing.T) {
+	for age, want := range map[time.Duration]time.Duration{stretchAge - 1: Every / 2, stretchAge: 2 * Every, time.Hour: maxStretch * Every} {
+		synctest.Test(t, func(t *testing.T) {
+			l, _ := newTestLog(t.Context())
+			began := time.Now()
+			ticket, err := l.Submit(func(e *Entry) { e.Arrived(began.Add(-age)) })
+			require.NoError(t, err)
+			<-ticket.applied
+			require.Equal(t, want, time.Since(began))
+		})
+	}
+}
+
 func TestALiveCommitHurriesAnEntryThatOtherWorkHasOpened(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, _ := newTestLog(t.Context())
