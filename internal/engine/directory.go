@@ -20,6 +20,8 @@ import (
 const (
 	// exportPages pages of the export may wait, and go to the shards as one until they have exportEntries.
 	exportPages, exportEntries = 16, 16000
+	// Older entries are read while fewer than earlierPages wait. Such a page has up to exportEntries.
+	earlierPages = 2
 	// followerPoll is how often a node checks whether it should read the export.
 	followerPoll = 100 * time.Millisecond
 	hurryEvery   = 500 * time.Millisecond
@@ -126,14 +128,15 @@ func (n *Node) readExport(l *shard.Leader) error {
 	if err != nil {
 		return err
 	}
-	n.resolver.Held, n.resolver.EndOnly = l.Strained, l.Chosen()
+	pages := make(chan identity.Page, exportPages)
+	// New entries wait behind the older ones that have been read ahead.
+	n.resolver.Held, n.resolver.EndOnly = func() bool { return l.Strained() || len(pages) >= earlierPages }, l.Chosen()
 	from := l.Directory.Cursor()
 	for _, cursor := range cursors {
 		if n.resolver.Before(cursor, from) {
 			from = cursor
 		}
 	}
-	pages := make(chan identity.Page, exportPages)
 	g, ctx := errgroup.WithContext(l.Context())
 	g.Go(func() error {
 		defer close(pages)

@@ -95,6 +95,9 @@ type Shard interface {
 	// Save returns once the rows are committed. A nil value deletes its row.
 	Save(ctx context.Context, rows map[string][]byte) error
 
+	// Keys says how far the directory's export has come.
+	Keys() KeySupply
+
 	// WantedHosts visits each host and class that has a wanted repo.
 	WantedHosts(fn func(host string, c Class)) error
 	// Wanted returns up to n wanted DIDs that follow after in a fixed order;

@@ -170,6 +170,8 @@ func (sh *testShard) Save(_ context.Context, rows map[string][]byte) error {
 	return nil
 }
 
+func (sh *testShard) Keys() KeySupply { return KeysTrickle }
+
 func (sh *testShard) WantedHosts(fn func(string, Class)) error {
 	sh.c.mu.Lock()
 	defer sh.c.mu.Unlock()

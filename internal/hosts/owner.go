@@ -49,6 +49,8 @@ type owner struct {
 	desk   *permit.Desk
 	relays map[string]*relay // those of the stream's sources that hash to the shard
 
+	keys func() KeySupply // nil at a deputy
+
 	tasks      syncx.Gate // of its hosts
 	relistings sync.Map   // when each was ordered, by its key
 
@@ -92,6 +94,7 @@ func (s *Service) Lead(ctx context.Context, id int, shard Shard) error {
 	defer cancel()
 	defer s.relieveDeputy(id)()
 	o := s.newOwner(ctx, shard, s.limiter.NewDesk())
+	o.keys = shard.Keys
 	for _, name := range s.relays {
 		if s.cluster.ShardOf(name) == id {
 			o.relays[name] = &relay{o: o, name: name, gap: syncx.NewSignal()}
@@ -217,7 +220,8 @@ func (o *owner) Outlook(host string, repos int64) sweep.Outlook {
 	return sweep.Outlook{
 		Rate: standing.ListRate, Loading: standing.Loading, Down: standing.Down, Paused: standing.Paused,
 		Barred: !o.s.mayList(host), Hosts: o.count() * o.s.cluster.Shards(),
-		Once: host == o.s.cfg.Seed, // It offers only first fetches. Later repos come from their own hosts.
+		Foretold: o.isForetold(host),
+		Once:     host == o.s.cfg.Seed, // It offers only first fetches. Later repos come from their own hosts.
 	}
 }
 

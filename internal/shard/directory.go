@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/identity"
 	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/vouching"
@@ -31,7 +32,7 @@ func (l *Leader) Export(ctx context.Context, entries []Exported, read, partial b
 	if last := len(entries) - 1; last >= 0 && !entries[last].Earlier {
 		newest = &entries[last].Made
 	}
-	return l.Directory.Take(ctx, newest, read, partial, func() error { return l.takeExport(ctx, entries) })
+	return l.Directory.Take(ctx, len(entries), newest, read, partial, func() error { return l.takeExport(ctx, entries) })
 }
 
 func (l *Leader) takeExport(ctx context.Context, entries []Exported) error {
@@ -45,11 +46,21 @@ func (l *Leader) takeExport(ctx context.Context, entries []Exported) error {
 		r.Exported(l.world(), actor.Entry{Identity: id, Seq: e.Seq, Repeated: e.Repeated, Made: e.Made})
 	}
 	if !l.world().AwaitsExport() {
-		return l.bulkEvents(ctx, sched.Load, len(dids), func(i int) string { return dids[i] }, take, nil)
+		return l.bulkEvents(ctx, sched.Keys, len(dids), func(i int) string { return dids[i] }, take, nil)
 	}
 	// On the first reading nearly every entry is news, and trying each in turn
 	// would leave the export slower than the lookups that it is to spare.
-	return l.each(l.giveWay(ctx, sched.Load, len(dids)), dids, func(i int, r *repo) { take(i, &r.Repo) })
+	return l.each(l.giveWay(ctx, sched.Keys, len(dids)), dids, func(i int, r *repo) { take(i, &r.Repo) })
+}
+
+func (p hostPort) Keys() hosts.KeySupply {
+	switch w := p.l.world(); {
+	case p.l.Directory.IsQuick():
+		return hosts.KeysPour
+	case !w.Chosen && !w.AwaitsExport():
+		return hosts.KeysAreIn
+	}
+	return hosts.KeysTrickle
 }
 
 // Strained reports whether one of the shard's replicas cannot take backfill now.

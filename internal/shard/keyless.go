@@ -16,7 +16,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// While the export is being read, lookups add what keys they can. They go to the hosts
+// While the export is being read slowly, lookups add what keys they can. They go to the hosts
 // that are running out of repos to fetch, and of those first to the ones with most left.
 
 const (
@@ -87,7 +87,7 @@ func (k *keyless) starving() (starving []store.Queue, err error) {
 	if err != nil {
 		return nil, err
 	}
-	left, ctx := map[store.Queue]int64{}, k.l.env.Sched.For(k.l.ctx, sched.Load)
+	left, ctx := map[store.Queue]int64{}, k.l.env.Sched.For(k.l.ctx, sched.List)
 	for i, q := range queues {
 		sched.Chore(ctx, i)
 		ready, err := k.l.view.Wanted(store.Queue{Host: q.Host, Class: actor.Backfill}, "", readyRepos)
@@ -108,6 +108,9 @@ func (k *keyless) starving() (starving []store.Queue, err error) {
 
 // round gives those queues a lookup each in turn. It reports whether there is more to do at once.
 func (k *keyless) round() (busy bool, err error) {
+	if k.l.Directory.IsQuick() {
+		return false, nil
+	}
 	turns, err := k.starving()
 	for end := time.Now().Add(keylessRound); len(turns) > 0 && err == nil && k.l.world().AwaitsExport(); {
 		if time.Now().After(end) {
@@ -141,7 +144,7 @@ func (k *keyless) take(turns []store.Queue) (dids []string, rest []store.Queue, 
 // lookUp resolves some DIDs at once.
 func (k *keyless) lookUp(dids []string) error {
 	l := k.l
-	if err := l.giveWayAs(l.ctx, sched.Load); err != nil {
+	if err := l.giveWayAs(l.ctx, sched.Keys); err != nil {
 		return err
 	}
 	began := time.Now()

@@ -24,7 +24,7 @@ func (l *Leader) Relayed(ctx context.Context, relay string, rows []hosts.Listed,
 		return ctx.Err()
 	}
 	active := l.Reviews.ActiveSince(relay, gaps)
-	return l.bulkEvents(ctx, sched.List, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
+	return l.bulkEvents(ctx, sched.Keys, len(rows), func(i int) string { return rows[i].DID }, func(i int, r *actor.Repo) {
 		w, row, hasSay := l.world(), rows[i], l.jobs.HasSay(relay, &r.State)
 		if row.Active && !row.Redirected {
 			active.Mark(r.ID)

@@ -15,6 +15,7 @@ const (
 	// Stands in for the allowance of a host with no known limit, in requests a second.
 	unlimitedRate = 100
 	saveInterval  = 2 * time.Second
+	foretoldPoll  = 2 * tick
 	// Losing the end of a round only repeats it, so all hosts' are saved together, this often.
 	roundsSavedEvery = 30 * time.Second
 )
@@ -78,8 +79,10 @@ type Outlook struct {
 	Down    bool          // it answers no request
 	Paused  time.Duration // it takes none for so long
 	Barred  bool          // it may be banned
-	Once    bool          // one whole listing is enough
-	Hosts   int           // about how many the cluster has
+	// Foretold says that others are naming its repos. A first listing waits, since after them its rows cost no writes.
+	Foretold bool
+	Once     bool // one whole listing is enough
+	Hosts    int  // about how many the cluster has
 }
 
 func (o Outlook) allowance() float64 { return cmp.Or(o.Rate, unlimitedRate) }
@@ -199,6 +202,8 @@ func (h *Host) tendListingLocked(now time.Time) time.Time {
 			h.listing.cancel(errStale)
 		}
 		return now
+	case f.Foretold && s.Began.IsZero() && len(s.Ranges) == 0 && h.listing.line == nil:
+		return now.Add(foretoldPoll)
 	case !s.Failing.IsZero() && now.Sub(s.Failing) > maxRetry && h.isStrangerLocked() && !h.listing.hurried:
 		line = h.node.strangers
 	case !s.Failing.IsZero() || !h.listing.failing.IsZero():

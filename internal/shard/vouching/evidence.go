@@ -41,6 +41,8 @@ type Evidence struct {
 	until   actor.Moment // the directory's date for the newest entry
 	heardAt actor.Moment // when the export last brought anything
 
+	quickUntil actor.Moment
+
 	gapAt, vouchedFrom, vouchedUntil actor.Moment
 	polledAt                         actor.Moment
 	awaited                          actor.Moment              // the start of the lead, or the last gap since
@@ -64,6 +66,7 @@ func (d *Evidence) Load(c Config, h store.Header) error {
 	d.vouchedFrom.Store(h.VouchedFrom)
 	d.jumpRepos.Store(h.JumpRepos)
 	d.awaited.Store(h.Clock)
+	d.quickUntil.Store(d.firstQuickUntil())
 	return d.fitVouchingToScope()
 }
 
@@ -79,12 +82,13 @@ func (d *Evidence) Describe(w *actor.World) {
 	w.PolledAt = d.polledAt.Load()
 }
 
-// Take has a run of the export given to the repos. newest, if not nil, is the date of its last entry. read
+// Take has a run of so many entries given to the repos. newest, if not nil, is the date of its last entry. read
 // says that the export has no more after it, and partial that older entries are still to come.
-func (d *Evidence) Take(ctx context.Context, newest *actor.Time, read, partial bool, give func() error) error {
+func (d *Evidence) Take(ctx context.Context, entries int, newest *actor.Time, read, partial bool, give func() error) error {
 	if err := d.noteDirectory(ctx, d.read.Load(), partial || d.partial.Load()); err != nil {
 		return err
 	}
+	d.notePace(entries, partial)
 	if err := give(); err != nil {
 		return err
 	}
