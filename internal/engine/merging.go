@@ -18,7 +18,7 @@ import (
 )
 
 func (n *Node) tablesFS() vfs.FS {
-	return pebbledb.TakingTurns(cmp.Or(n.cfg.FS, vfs.Default), n.env.Sched)
+	return pebbledb.TakingTurns(cmp.Or(n.cfg.FS, vfs.Default), n.env.Sched, sched.Merge)
 }
 
 func (n *Node) openIndex() (err error) {

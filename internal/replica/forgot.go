@@ -33,7 +33,7 @@ func (h *Host) openLog() error {
 	opts := raftlog.Options{
 		FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: min(maxSegmentBytes, cfg.LogBytes/16), MaxEntries: int(cfg.LogBytes / logBytesPerEntry),
 		Pause: h.pause(), OnDamage: h.onLogDamage, StaleExtent: cfg.Format1,
-		OnSync: func(count uint64) { h.countInSeal(&h.seal.syncs, count) }, Sched: h.cfg.Sched, Bodies: storedBodies{h.files},
+		OnSync: func(count uint64) { h.countInSeal(&h.seal.syncs, count) }, Bodies: storedBodies{h.files},
 	}
 	if err := readKey(cfg.DB, ownKey(MetaGroup, keyExtent), &opts.HasExtent); err != nil {
 		return err

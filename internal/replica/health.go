@@ -18,7 +18,7 @@ import (
 // When a node asks backfill to yield.
 const (
 	strainedSublevels = 24
-	strainedMemtables = 3 // one taking writes, one being flushed, one waiting
+	strainedMemtables = 2 // that are full, and wait for the flush of another
 	strainedBacklog   = 32 << 20
 	// Free space, or a tenth of the disk if that is less. At a quarter of it the node takes no more
 	// writes, which leaves room to flush and compact. Half of that may go to ending a stall (flow.go).
@@ -101,6 +101,8 @@ func (h *Host) checkHealth() {
 	}
 	stalled := h.now() < h.gauges.stalledUntil
 	metrics := pebbledb.Metrics(h.cfg.DB)
+	unflushed := pebbledb.FlushBacklog(metrics)
+	h.cfg.Sched.FlushesLag(unflushed > 0)
 	used := metrics.Total().TablesSize + int64(metrics.BlobFiles.LiveSize) + int64(h.files.DiskBytes())
 	if h.cfg.Derived != nil {
 		used += h.cfg.Derived()
@@ -117,8 +119,7 @@ func (h *Host) checkHealth() {
 		health.Strain = "writing the log is behind"
 	case h.gauges.applyBacklog.Load() > strainedBacklog:
 		health.Strain = "applying entries is behind"
-	case metrics.MemTable.Count >= strainedMemtables && metrics.Flush.NumInProgress > 0 && metrics.Flush.Count > 0:
-		// With no flush running, or in the first, they are only the small memtables that Pebble starts with.
+	case unflushed >= strainedMemtables:
 		health.Strain = "flushing is behind"
 	case compactionIsBehind(metrics):
 		health.Strain = "compaction is behind"

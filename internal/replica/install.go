@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store/bulk"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 )
@@ -105,7 +106,7 @@ func (in *installer) commit(b *pebble.Batch, progress fetchProgress) {
 func (in *installer) addToTable(repr []byte) error {
 	h := in.host
 	if in.table == nil {
-		f, err := pebbledb.TakingTurns(h.cfg.FS, h.cfg.Sched).Create(h.tablePath(in.group, in.tables), vfs.WriteCategoryUnspecified)
+		f, err := pebbledb.TakingTurns(h.cfg.FS, h.cfg.Sched, sched.Rebuild).Create(h.tablePath(in.group, in.tables), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}

@@ -5,13 +5,13 @@ import (
 	"time"
 )
 
-// Files go to the disk in pieces, and only so many bytes of all files are on their way at once. That is all that
-// a sync of the log can find in front of it. Each file has one piece in line, so they take equal turns.
+// Files go to the disk in pieces, and only so many bytes of all files are on their way at once. That, and a
+// piece of the running flush, is all that a sync of the log can find in front of it.
 const (
 	PieceBytes = 1 << 20
 	// With no commits to yield to, diskBytes keep a disk busy, and still leave Raft its syncs.
 	diskBytes = 8 << 20
-	// While commits come it is liveBytes, and down to an eighth of that as the log's syncs grow slow.
+	// While commits come it is liveBytes.
 	liveBytes = 2 << 20
 	// That lasts so long after a commit. A small mirror's come seconds apart, and each would find diskBytes in front of it.
 	nextCommitWithin = time.Minute
@@ -19,26 +19,19 @@ const (
 	leastPieceBytes = 64 << 10
 )
 
-// WriteBack has write send a piece of a file to the disk, in turns. Write returns once its bytes have arrived.
-func (s *Scheduler) WriteBack(from, bytes int64, write func(from, bytes int64) error) (err error) {
-	if s == nil {
-		return write(from, bytes)
+// WriteBack calls write in a class's turn. Write sends up to PieceBytes of a file to the disk, and returns once they have arrived.
+func (s *Scheduler) WriteBack(c Class, bytes int64, write func() error) error {
+	if s != nil {
+		release, _ := s.disk.draw(context.Background(), c, max(bytes, leastPieceBytes)) // It fails only with its context.
+		defer release()
 	}
-	for end := from + bytes; from < end && err == nil; from += bytes {
-		room := s.diskRoom()
-		bytes = min(end-from, room)
-		share := max(bytes, leastPieceBytes) * diskBytes / room
-		_ = s.disk.Acquire(context.Background(), share) // It fails only with its context.
-		err = write(from, bytes)
-		s.disk.Release(share)
-	}
-	return err
+	return write()
 }
 
-// diskRoom is how many bytes may be on their way now, in whole pages.
+// diskRoom is the size of the disk's budget.
 func (s *Scheduler) diskRoom() int64 {
-	if !s.link.arrivedWithin(nextCommitWithin, time.Now()) {
-		return diskBytes
+	if s.link.arrivedWithin(nextCommitWithin, time.Now()) {
+		return liveBytes
 	}
-	return int64(liveBytes*leastMarkup/s.log.markupNow()) / leastPieceBytes * leastPieceBytes
+	return diskBytes
 }

@@ -2,63 +2,34 @@ package sched
 
 import (
 	"context"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
 	// coreWindow is how much may be in the log and not yet applied, for each core, in the time that applying it takes.
 	coreWindow = 8 * time.Millisecond
-	// While commits come, a load's writes count so many times over: the more, the slower the log's syncs are.
-	leastMarkup, mostMarkup = 3.0, 24.0
-	// A sync is slow if it takes slowSync more than twice the quickest of the last syncMemory or so.
-	slowSync   = 15 * time.Millisecond
-	syncMemory = time.Minute
+	// The window is so many times smaller while commits come, and again while a full memtable waits for the flush of another.
+	liveDivisor, backlogDivisor = 3, 4
 )
 
-// logRoom bounds what stands in front of a live commit in the log, on the links between nodes, and at each replica's store.
-// Flushes, compactions and merges follow from those writes, so it also holds loads to what the disk can take.
-type logRoom struct {
-	window *semaphore.Weighted
-	size   int64
-
-	mu        sync.Mutex
-	markup    float64
-	quickest  lowest
-	slowest   time.Duration // since steeredAt
-	steeredAt time.Time
-}
-
-func newLogRoom(cores int) *logRoom {
-	size := int64(max(4, cores)) * int64(coreWindow)
-	return &logRoom{window: semaphore.NewWeighted(size), size: size, markup: leastMarkup, quickest: lowest{memory: syncMemory}}
-}
-
-// Synced takes the time of one of the log's syncs.
-func (s *Scheduler) Synced(took time.Duration) {
-	if s == nil {
-		return
+// window is the size of the log's budget. That bounds what stands in front of a live commit in the log, on the links between nodes, and
+// at each replica's store. Flushes, compactions and merges follow from those writes, so it also holds loads to what the disk can take.
+func (s *Scheduler) window() int64 {
+	size := max(4, int64(s.cores.count)) * int64(coreWindow)
+	if s.link.flowing(time.Now()) {
+		size /= liveDivisor
 	}
-	l, now := s.log, time.Now()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.quickest.add(took, now)
-	if l.slowest = max(l.slowest, took); now.Sub(l.steeredAt) < period {
-		return
-	} else if l.slowest > slowSync+2*l.quickest.value() {
-		l.markup = min(l.markup*1.5, mostMarkup)
-	} else {
-		l.markup = max(l.markup*0.97, leastMarkup)
+	if s.flushesLag.Load() {
+		size /= backlogDivisor
 	}
-	l.slowest, l.steeredAt = 0, now
+	return size
 }
 
-func (l *logRoom) markupNow() float64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.markup
+// FlushesLag says whether a full memtable waits for the flush of another.
+func (s *Scheduler) FlushesLag(lag bool) {
+	if s != nil {
+		s.flushesLag.Store(lag)
+	}
 }
 
 // Propose waits until so many rows and bytes may go into the log. The caller gives the
@@ -68,14 +39,13 @@ func Propose(ctx context.Context, strain Strain, rows, bytes int) (release func(
 	if err := AwaitRoom(ctx, strain); err != nil || t == nil {
 		return func() {}, err
 	}
-	// This is about how many nanoseconds a replica takes to log and apply them.
-	cost := float64(rows*1500 + bytes*4)
-	if t.link.flowing(time.Now()) {
-		if t.class > Repair { // Hurried or not, since most loads are hurried when the disk is slow.
-			cost *= t.log.markupNow()
-		} else {
-			cost *= leastMarkup
+	err = t.await(ctx, func(ctx context.Context, c Class) (err error) {
+		if c < t.class {
+			c = Rebuild // Most loads are hurried when the disk is slow. They pass the others, and real repairs pass them.
 		}
-	}
-	return hold(ctx, t.log.window, min(int64(cost), t.log.size))
+		// This is about how many nanoseconds a replica takes to log and apply them.
+		release, err = t.log.draw(ctx, c, int64(rows*1500+bytes*4))
+		return err
+	})
+	return release, err
 }

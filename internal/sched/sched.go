@@ -52,18 +52,21 @@ var shares = [classes]struct{ weight, floor float64 }{
 type Scheduler struct {
 	cores  *cores
 	link   *link
-	disk   *semaphore.Weighted
-	log    *logRoom
+	disk   budget
+	log    budget
 	places *places
 	pause  atomic.Pointer[pause]
+
+	flushesLag atomic.Bool
 }
 
 // New returns a scheduler for this process's cores.
 func New() *Scheduler { return newScheduler(runtime.GOMAXPROCS(0), newGoRuntime()) }
 
 func newScheduler(count int, p probe) *Scheduler {
-	s := &Scheduler{link: newLink(), disk: semaphore.NewWeighted(diskBytes), log: newLogRoom(count), places: newPlaces(count)}
+	s := &Scheduler{link: newLink(), places: newPlaces(count)}
 	s.cores = newCores(count, p, s.link.flowing)
+	s.disk.size, s.log.size = s.diskRoom, s.window
 	return s
 }
 

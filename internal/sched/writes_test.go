@@ -3,6 +3,7 @@ package sched
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,27 +11,95 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLoadsPutLessIntoALogWhoseSyncsHaveSlowed(t *testing.T) {
-	onNode(t, true, func(n *node) {
-		fitsAfter := func(sync time.Duration, c Class) (parts int) {
-			for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(sync) {
-				n.Synced(sync)
-			}
-			ctx, cancel := context.WithTimeout(n.For(n.ctx, c), time.Second)
-			defer cancel()
-			for ; ; parts++ {
-				release, err := Propose(ctx, func() string { return "" }, 0, 64<<10)
-				if err != nil {
-					return parts
-				}
-				defer release()
-			}
+func noStrain() string { return "" }
+
+// partsThatFit counts how many of 64 KB may be in the log at once.
+func (n *node) partsThatFit(c Class) (parts int) {
+	ctx, cancel := context.WithTimeout(n.For(n.ctx, c), time.Second)
+	defer cancel()
+	for ; ; parts++ {
+		release, err := Propose(ctx, noStrain, 0, 64<<10)
+		if err != nil {
+			return parts
 		}
-		usual := fitsAfter(30*time.Millisecond, Load) // A disk that is always slow is no reason.
-		require.Equal(n.t, 81, usual)
-		require.Equal(n.t, usual/8, fitsAfter(100*time.Millisecond, Load))
-		require.Equal(n.t, usual, fitsAfter(100*time.Millisecond, Repair))
-		require.Equal(n.t, usual, fitsAfter(30*time.Millisecond, Load))
+		defer release()
+	}
+}
+
+func TestLessGoesIntoTheLogWhileFlushesLag(t *testing.T) {
+	onNode(t, true, func(n *node) {
+		require.Equal(n.t, 81, n.partsThatFit(Load))
+		n.FlushesLag(true)
+		require.Equal(n.t, 20, n.partsThatFit(Load))
+		n.FlushesLag(false)
+		require.Equal(n.t, 81, n.partsThatFit(Load), "the room is back at once")
+	})
+	onNode(t, false, func(n *node) { require.Equal(n.t, 244, n.partsThatFit(Load)) })
+}
+
+// entryTime is how long a part stays in the log.
+const entryTime = 50 * time.Millisecond
+
+// keepProposing has 200 tasks put parts of 1 MB into the log, and counts those.
+func (n *node) keepProposing(c Class, hurried bool) (parts *atomic.Int64) {
+	parts = new(atomic.Int64)
+	for range 200 {
+		ctx := n.For(n.ctx, c)
+		n.running.Go(func() {
+			for ctx.Err() == nil {
+				if release, err := Propose(ctx, noStrain, 0, 1<<20); err == nil {
+					time.Sleep(entryTime)
+					release()
+					parts.Add(1)
+				}
+			}
+		})
+		if hurried {
+			Hurry(ctx)
+		}
+	}
+	return parts
+}
+
+func TestARepairWaitsForOneEntryHoweverManyLoadsDo(t *testing.T) {
+	onNode(t, true, func(n *node) {
+		n.keepProposing(Load, false)
+		n.keepProposing(Load, true)
+		for range 10 {
+			time.Sleep(time.Second + time.Millisecond)
+			began := time.Now()
+			release, err := Propose(n.For(n.ctx, Repair), noStrain, 10, 1<<10)
+			require.NoError(n.t, err)
+			release()
+			require.LessOrEqual(n.t, time.Since(began), entryTime)
+		}
+	})
+}
+
+func TestTheClassesShareTheLogByTheirWeights(t *testing.T) {
+	onNode(t, true, func(n *node) {
+		repairs, hurried, loads, upkeep := n.keepProposing(Repair, false), n.keepProposing(Load, true), n.keepProposing(Load, false), n.keepProposing(Upkeep, false)
+		time.Sleep(time.Minute)
+		unit := float64(upkeep.Load()) / shares[Upkeep].weight
+		require.InEpsilon(n.t, shares[Repair].weight*unit, repairs.Load(), 0.1)
+		require.InEpsilon(n.t, shares[Rebuild].weight*unit, hurried.Load(), 0.1)
+		require.InEpsilon(n.t, shares[Load].weight*unit, loads.Load(), 0.1)
+	})
+}
+
+func TestAClaimThatIsGivenUpHoldsNobodyUp(t *testing.T) {
+	onNode(t, true, func(n *node) {
+		release, err := Propose(n.For(n.ctx, Load), noStrain, 0, 1)
+		require.NoError(n.t, err)
+		defer release()
+		ctx, cancel := context.WithTimeout(n.For(n.ctx, Load), time.Second/2)
+		defer cancel()
+		n.running.Go(func() {
+			_, err := Propose(ctx, noStrain, 0, 1<<30)
+			assert.ErrorIs(n.t, err, context.DeadlineExceeded)
+		})
+		time.Sleep(time.Millisecond)
+		require.Equal(n.t, 81, n.partsThatFit(Load))
 	})
 }
 
@@ -41,16 +110,14 @@ func (n *node) mostOnItsWay(piece int64) (most int64) {
 	var sent, arrived int64
 	for range 200 {
 		files.Go(func() {
-			next := int64(5)
-			assert.NoError(n.t, n.WriteBack(next, piece, func(from, bytes int64) error {
-				assert.Equal(n.t, next, from)
+			assert.NoError(n.t, n.WriteBack(Merge, piece, func() error {
 				mu.Lock()
-				next, sent, most = next+bytes, sent+bytes, max(most, sent+bytes-arrived)
+				sent, most = sent+piece, max(most, sent+piece-arrived)
 				mu.Unlock()
 				time.Sleep(time.Millisecond)
 				mu.Lock()
 				defer mu.Unlock()
-				arrived += bytes
+				arrived += piece
 				return nil
 			}))
 		})
@@ -60,25 +127,11 @@ func (n *node) mostOnItsWay(piece int64) (most int64) {
 	return most
 }
 
-func TestLessIsOnItsWayToTheDiskWhileSyncsAreSlow(t *testing.T) {
+func TestLittleIsOnItsWayToTheDiskWhileCommitsCome(t *testing.T) {
 	onNode(t, true, func(n *node) {
-		for _, c := range []struct {
-			sync, lasts time.Duration
-			room        int64
-		}{
-			{time.Millisecond, period, 2 << 20},
-			{50 * time.Millisecond, period, 1344 << 10}, // One slow sync counts,
-			{50 * time.Millisecond, 5 * period, 256 << 10},
-			{time.Millisecond, time.Second, 320 << 10}, // and the room comes back slowly.
-			{time.Millisecond, 9 * time.Second, 2 << 20},
-		} {
-			for began := time.Now(); time.Since(began) < c.lasts; time.Sleep(period) {
-				n.Synced(c.sync)
-			}
-			require.Equal(n.t, max(c.room/PieceBytes*PieceBytes, min(c.room, PieceBytes)), n.mostOnItsWay(PieceBytes))
-			require.Equal(n.t, c.room, n.mostOnItsWay(leastPieceBytes), "small pieces go side by side")
-			require.Equal(n.t, c.room/leastPieceBytes, n.mostOnItsWay(1))
-		}
+		require.EqualValues(n.t, 2<<20, n.mostOnItsWay(PieceBytes))
+		require.EqualValues(n.t, 2<<20, n.mostOnItsWay(leastPieceBytes), "small pieces go side by side")
+		require.EqualValues(n.t, 2<<20/leastPieceBytes, n.mostOnItsWay(1))
 	})
 }
 

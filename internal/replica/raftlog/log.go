@@ -26,7 +26,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/crashpoint"
-	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -59,8 +58,6 @@ type Options struct {
 	OnDamage func(error) error
 	// OnSync, if set, is told each new count of [Syncs], before the writes that it covers are reported done.
 	OnSync func(count uint64)
-	// Sched, if set, is told how long each sync takes.
-	Sched *sched.Scheduler
 	// Bodies is needed to write or to check a side-loaded entry.
 	Bodies Bodies
 }
@@ -346,9 +343,7 @@ func (l *Log) flush() {
 func (l *Log) sync() {
 	l.flush()
 	beforeSync.Hit()
-	began := time.Now()
 	must(l.out.SyncData())
-	l.opts.Sched.Synced(time.Since(began))
 	must(l.recordExtent(!l.backed.Load() || l.extent.last != l.active.number))
 }
 

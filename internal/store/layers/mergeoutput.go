@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/larkfeed/atmirror/internal/store"
@@ -23,8 +22,8 @@ const (
 	mergedTableBytes = 64 << 20
 	// mergeBatchBytes are committed at once. Pebble publishes batches in order, so a large one holds up every shard's.
 	mergeBatchBytes = 128 << 10
-	// Every so many batches, a merge waits while the store has mostMemTables. A few more would stop all its writes.
-	batchesPerLook, mostMemTables = 32, 3
+	// Every so many batches, a merge waits while more than mostUnflushed memtables do. A few more would stop all the store's writes.
+	batchesPerLook, mostUnflushed = 32, 1
 )
 
 // unlisted names a layer that a merge is writing.
@@ -37,16 +36,12 @@ func (m *merge) putInBatch(ctx context.Context, guard Guard, k, value []byte) er
 	if m.batch.Set(k, value); m.batch.Len() < mergeBatchBytes {
 		return nil
 	}
-	for m.batches%batchesPerLook == 0 && flushesLag(pebbledb.Metrics(m.DB)) {
+	for m.batches%batchesPerLook == 0 && pebbledb.FlushBacklog(pebbledb.Metrics(m.DB)) > mostUnflushed {
 		if !syncx.Sleep(ctx, planEvery/10) {
 			return ctx.Err()
 		}
 	}
 	return guard(m.commitBatch)
-}
-
-func flushesLag(m *pebble.Metrics) bool {
-	return m.MemTable.Count > mostMemTables && m.Flush.NumInProgress > 0
 }
 
 // commitBatch needs the guard.

@@ -62,11 +62,13 @@ func (l bulkLock) Close() (err error) {
 	return errors.Join(err, l.lock.Close())
 }
 
-// writeBackInTurns keeps a sync from putting much in front of the log's.
+// writeBackInTurns keeps a sync from putting much in front of the log's. Repairs and flushes may wait for it,
+// and what loads bring is bounded by the log's window.
 func writeBackInTurns(s *sched.Scheduler) func(f vfs.File, from, to int64) error {
 	return func(f vfs.File, from, to int64) (err error) {
 		for fd := f.Fd(); canWriteBack && fd != vfs.InvalidFd && from < to && err == nil; from += sched.PieceBytes {
-			err = s.WriteBack(from, min(to-from, sched.PieceBytes), func(from, bytes int64) error { return writeBack(fd, from, bytes) })
+			bytes := min(to-from, sched.PieceBytes)
+			err = s.WriteBack(sched.Repair, bytes, func() error { return writeBack(fd, from, bytes) })
 		}
 		return err
 	}

@@ -30,3 +30,11 @@ func Metrics(db *pebble.DB) *pebble.Metrics {
 	}
 	return m
 }
+
+// FlushBacklog is how many full memtables there are beside the oldest, which is being flushed.
+func FlushBacklog(m *pebble.Metrics) int64 {
+	if m.Flush.NumInProgress == 0 || m.Flush.Count == 0 {
+		return 0 // They are only the small memtables that Pebble starts with.
+	}
+	return max(0, m.MemTable.Count-usualMemTables)
+}

@@ -72,7 +72,7 @@ func Open(o Options) (*pebble.DB, error) {
 			o.OnCorruption(info)
 		}
 	}
-	blobs := &blobCheckingFS{FS: manifestNotingFS{manifestCopyingFS{markerSyncingFS{turnsFS{eraser.fs, o.Sched, true}}}}, report: damaged, openBlobs: new(sync.Map)}
+	blobs := &blobCheckingFS{FS: manifestNotingFS{manifestCopyingFS{markerSyncingFS{turnsFS{eraser.fs, o.Sched, sched.Merge, true}}}}, report: damaged, openBlobs: new(sync.Map)}
 	o.Cache.files, o.Cache.dir = blobs, o.Dir
 	withBulk := &bulkFS{FS: blobs}
 	rewrites := &rewriteGuardingFS{FS: withBulk}

@@ -11,11 +11,14 @@ import (
 
 // TakingTurns returns a file system whose new files go to the disk in turns, so that they do not stall the log's syncs.
 // They must be written from start to end.
-func TakingTurns(fs vfs.FS, s *sched.Scheduler) vfs.FS { return turnsFS{FS: fs, sched: s} }
+func TakingTurns(fs vfs.FS, s *sched.Scheduler, c sched.Class) vfs.FS {
+	return turnsFS{FS: fs, sched: s, class: c}
+}
 
 type turnsFS struct {
 	vfs.FS
 	sched *sched.Scheduler
+	class sched.Class
 	// onlyData leaves out the store's manifest, for which live writes may wait.
 	onlyData bool
 }
@@ -26,14 +29,17 @@ func (fs turnsFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	f, err := fs.FS.Create(name, category)
 	if err != nil || fs.onlyData && !isDataFile(name) || f.Fd() == vfs.InvalidFd {
 		return f, err
+	} else if category == flushCategory {
+		return &turnsFile{File: f}, nil // Live writes may wait for it, so it waits for no turn.
 	}
-	return &turnsFile{File: f, sched: fs.sched}, nil
+	return &turnsFile{File: f, sched: fs.sched, class: fs.class}, nil
 }
 
 // turnsFile fills one piece while the last is on its way.
 type turnsFile struct {
 	vfs.File
 	sched         *sched.Scheduler
+	class         sched.Class
 	written, sent int64
 	sending       sync.WaitGroup
 	err           error // of sending
@@ -49,9 +55,9 @@ func (f *turnsFile) Write(p []byte) (int, error) {
 
 func (f *turnsFile) send(bytes int64) error {
 	from, err := f.sent, f.wait()
-	if f.sent += bytes; err == nil && canWriteBack {
+	if f.sent += bytes; err == nil && canWriteBack && bytes > 0 {
 		f.sending.Go(func() {
-			f.err = f.sched.WriteBack(from, bytes, func(from, bytes int64) error { return writeBack(f.Fd(), from, bytes) })
+			f.err = f.sched.WriteBack(f.class, bytes, func() error { return writeBack(f.Fd(), from, bytes) })
 		})
 	}
 	return err

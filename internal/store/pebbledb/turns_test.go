@@ -2,10 +2,13 @@ package pebbledb
 
 import (
 	"bytes"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +17,7 @@ import (
 
 func TestATableGoesToTheDiskInPieces(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "run")
-	f, err := TakingTurns(vfs.Default, sched.New()).Create(path, vfs.WriteCategoryUnspecified)
+	f, err := TakingTurns(vfs.Default, sched.New(), sched.Merge).Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	part := bytes.Repeat([]byte("abc"), sched.PieceBytes/2)
 	for range 3 {
@@ -31,4 +34,28 @@ func TestATableGoesToTheDiskInPieces(t *testing.T) {
 	f.(*turnsFile).err = os.ErrInvalid
 	require.ErrorIs(t, f.Sync(), os.ErrInvalid)
 	require.ErrorIs(t, f.Close(), os.ErrInvalid)
+}
+
+func TestAFlushWaitsForNoTurnAtTheDisk(t *testing.T) {
+	s, taken, done := sched.New(), make(chan struct{}), make(chan struct{})
+	defer close(done)
+	go func() {
+		_ = s.WriteBack(sched.Merge, 1<<30, func() error {
+			close(taken)
+			<-done
+			return nil
+		})
+	}()
+	<-taken
+	db, err := Open(Options{Dir: t.TempDir(), Logger: slog.Default(), Sched: s})
+	require.NoError(t, err)
+	require.NoError(t, db.Set([]byte("key"), nil, pebble.NoSync))
+	flushed, err := db.AsyncFlush()
+	require.NoError(t, err)
+	select {
+	case <-flushed:
+	case <-time.After(time.Minute):
+		require.FailNow(t, "the flush waits")
+	}
+	require.NoError(t, db.Close())
 }
