@@ -172,6 +172,9 @@ func (m *mirror) run(steps int, each func()) {
 		if each != nil {
 			each()
 		}
+		for _, c := range m.consumers {
+			recentIsAsStored(m.t, m.Shard, c.req.From.Log)
+		}
 	}
 }
 

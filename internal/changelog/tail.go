@@ -3,6 +3,7 @@ package changelog
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/larkfeed/atmirror/internal/store"
 )
@@ -26,17 +27,36 @@ type Row struct {
 	Data []byte
 }
 
+// RecentTail is [ReadTail] from memory. It reports false if that takes the store.
+func RecentTail(recent *store.RecentChanges, after uint64) (Tail, bool) {
+	h, rows, ok := recent.After(after)
+	if !ok {
+		return Tail{}, false
+	}
+	t := beginTail(h.Changes, h.Erasures, after)
+	for i := 0; i < len(rows) && t.After < t.Log.Head; i++ {
+		t.Rows = append(slices.Grow(t.Rows, len(rows)-i), Row{At: rows[i].At, Data: rows[i].Data})
+	}
+	return t, true
+}
+
+// beginTail lacks the rows, unless it ends where it begins.
+func beginTail(log store.ChangeLog, erasures uint32, after uint64) Tail {
+	t := Tail{After: after, Log: log, Erasures: erasures}
+	t.Log.Hidden = max(t.Log.Hidden, 1) // For [ShowsHidingsAfter].
+	if after == 0 || after < max(log.Start, log.SetAside) {
+		t.After = log.Head
+	}
+	t.Log.Head = max(log.Head, t.After)
+	return t
+}
+
 // ReadTail returns the next rows after a position. It starts at the end if the log does not reach back that far,
 // or may lack entries there that some consumer needs.
 func ReadTail(v store.View, after uint64) (Tail, error) {
 	h, err := v.Header()
-	t := Tail{After: after, Log: h.Changes, Erasures: h.Erasures}
-	t.Log.Hidden = max(t.Log.Hidden, 1) // For [ShowsHidingsAfter].
-	if after == 0 || after < max(t.Log.Start, t.Log.SetAside) {
-		t.After = t.Log.Head
-	}
-	if t.After >= t.Log.Head || err != nil {
-		t.Log.Head = t.After
+	t := beginTail(h.Changes, h.Erasures, after)
+	if t.After == t.Log.Head || err != nil {
 		return t, err
 	}
 	size := 0

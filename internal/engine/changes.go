@@ -170,7 +170,11 @@ func (n *Node) tailChanges(ctx context.Context, s int, r tailRequest) (tail chan
 	if step := r.Wait / 2; step > 0 { // Idle shards' waits end together, and so share their read barriers.
 		r.Wait -= time.Duration(time.Now().UnixNano()) % step
 	}
-	err = n.views.Await(ctx, s, r.Wait, func(v store.View) (found bool, err error) {
+	recent := func() (found, known bool) {
+		tail, known = changelog.RecentTail(n.recent.of(s), r.After)
+		return tail.Log.Head != r.After, known
+	}
+	err = n.views.Await(ctx, s, r.Wait, recent, func(v store.View) (found bool, err error) {
 		tail, err = changelog.ReadTail(v, r.After)
 		return tail.Log.Head != r.After, err
 	})

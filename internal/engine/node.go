@@ -151,6 +151,7 @@ type Node struct {
 	wired  chan struct{} // closed once env is complete
 	close  func() error
 
+	recent     recentChanges
 	identities sync.Map // shard -> *identitycache.Cache
 	leaders    sync.Map // shard -> *shard.Leader
 	lines      sync.Map // *shard.Leader -> *rpc.Line
@@ -264,7 +265,7 @@ func (n *Node) wire() {
 	member.OnLead, member.OnTrust, member.Sched = n.lead, n.noteTrust, env.Sched
 	member.OnLoneCopy, member.LastLed = n.noteLoneCopy, n.lastLed
 	n.moments = layers.NewMoments(n.db, n.index, memory.Share(256<<20, 32))
-	member.Watcher = n.moments
+	member.Watcher = watchers{n.moments, &n.recent}
 	member.OnWrite = func(s uint16, batch []byte) {
 		n.identitiesOf(int(s)).Wrote(store.Shard(s), batch)
 		if cfg.OnWrite != nil {

@@ -51,7 +51,7 @@ func (q *Service) tailLog(ctx context.Context, s int, r logRequest) (page LogPag
 		return LogPage{}, err
 	}
 	var omitted []string
-	err = q.views.Await(ctx, s, r.Wait, func(v store.View) (found bool, err error) {
+	err = q.views.Await(ctx, s, r.Wait, nil, func(v store.View) (found bool, err error) {
 		if page, err = q.readLog(v, r); err != nil {
 			return false, err
 		} else if r.After != 0 {

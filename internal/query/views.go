@@ -129,7 +129,8 @@ const MostStale = barrierEvery
 // Await runs read whenever a shard changes, until it finds something or time is up. What a replica
 // has applied is committed, so finding needs no barrier. Saying that there is nothing, or failing,
 // does: a node that is cut off must fall silent.
-func (vs *Views) Await(ctx context.Context, s int, wait time.Duration, read func(store.View) (found bool, err error)) error {
+// It asks recent first, unless that is nil, which says whether it knows without the store.
+func (vs *Views) Await(ctx context.Context, s int, wait time.Duration, recent func() (found, known bool), read func(store.View) (found bool, err error)) error {
 	var found bool
 	look := func(v store.View) (err error) {
 		found, err = read(v)
@@ -143,7 +144,11 @@ func (vs *Views) Await(ctx context.Context, s int, wait time.Duration, read func
 	defer timeout.Stop()
 	for {
 		changed := vs.cluster.Replicas().Changed(uint16(s))
-		if err := vs.scrub.Committed(s, look); err != nil {
+		known := false
+		if recent != nil && !vs.cluster.Closed(s) {
+			found, known = recent()
+		}
+		if !known && vs.scrub.Committed(s, look) != nil {
 			return vs.Current(ctx, s, look)
 		} else if found {
 			return nil

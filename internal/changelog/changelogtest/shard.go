@@ -43,6 +43,8 @@ type Shard struct {
 	header    store.Header
 	consumers *changelog.Consumers
 	changed   chan struct{}
+	// Recent has been given every update.
+	Recent store.RecentChanges
 }
 
 // Lead takes over a shard as the store has it.
@@ -53,6 +55,7 @@ func Lead(tb testing.TB, db *pebble.DB, id int, era changelog.Era, old ...change
 // LeadAhead is Lead with a wrong clock.
 func LeadAhead(tb testing.TB, db *pebble.DB, id int, era changelog.Era, by time.Duration, old ...changelog.Format1Consumer) *Shard {
 	s := &Shard{tb: tb, skew: by, View: store.View{Shard: store.Shard(id), Reader: db}, changed: make(chan struct{})}
+	s.Recent.Serving(true)
 	var err error
 	s.header, err = s.View.Header()
 	require.NoError(tb, err)
@@ -70,8 +73,10 @@ func (s *Shard) Update(fn func(changelog.Update, *changelog.Consumers)) {
 	fn(u, s.consumers)
 	u.PutHeader(&s.header)
 	var batch pebble.Batch
-	require.NoError(s.tb, batch.SetRepr(u.Repr()))
+	repr := u.Repr()
+	require.NoError(s.tb, batch.SetRepr(repr))
 	require.NoError(s.tb, s.View.Reader.(*pebble.DB).Apply(&batch, pebble.NoSync))
+	s.Recent.Wrote(s.View.Shard, repr)
 	close(s.changed)
 	s.changed = make(chan struct{})
 }
