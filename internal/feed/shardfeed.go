@@ -1,10 +1,8 @@
 package feed
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,18 +28,6 @@ const (
 	partsAhead = 4
 	// rereadAfter spaces the readings of a page that is recalled, since its replica may be behind the tail.
 	rereadAfter = 10 * time.Millisecond
-
-	// A grant is sized to take about so long. Live changes in its shard wait for the repos that are
-	// held already. Those still to be loaded come singly, between the live changes.
-	historyGrantFor = time.Second
-	futureGrantFor  = 4 * time.Second
-	minGrant        = 2
-	maxGrant        = 1024
-	// A grant that came to less than smallGrantBytes has waited for its turns, which a smaller one would too.
-	smallGrantBytes = 32 << 10
-	// futureBytes is about the most that a consumer is granted, in all shards, of repos that have yet to be loaded.
-	// They may all come at once, and its live changes then wait for them.
-	futureBytes = 16 << 20
 )
 
 // shardFeed is one shard of a subscription.
@@ -67,6 +53,7 @@ type shardFeed struct {
 	grantFrom  uint32        // the last load that had been read by then
 	grantBytes int           // read since then
 	granted    atomic.Uint64 // its position, which is above all others until that is known
+	pace       loadPace
 
 	// concerned is a position after which nothing in the tail concerns it.
 	concerned atomic.Uint64
@@ -255,66 +242,4 @@ func (r *Reader[T]) chunkOf(l *shardFeed, page changelog.Page) Chunk[T] {
 // historyRead reports whether a shard feed that reads only history has had it all.
 func (r *Reader[T]) historyRead(l *shardFeed) bool {
 	return r.sub.history && !l.grantedAt.IsZero() && l.req.From.Loads >= l.end && l.req.Path == ""
-}
-
-// nextGrant sizes a grant by how the last one went.
-func (l *shardFeed) nextGrant() uint32 {
-	history, usual := l.req.From.Loads < l.loads, futureGrantFor
-	if history {
-		usual = historyGrantFor
-	}
-	switch took := time.Since(l.grantedAt); {
-	case took < usual/8 && history && l.grantBytes < leastPageBytes: // Each grant waits for Raft, which is most of a narrow filter's time.
-		return l.grant * 16
-	case took < usual/8:
-		return l.grant * 4
-	case took < usual/2, history && l.grantBytes < smallGrantBytes/2:
-		return l.grant * 2
-	case took > 2*usual && (!history || l.grantBytes > smallGrantBytes):
-		return l.grant / 2
-	}
-	return l.grant
-}
-
-// futureRepos is a shard's share of futureBytes.
-func (r *Reader[T]) futureRepos() uint32 {
-	repoBytes := max(r.readBytes/max(r.readRepos, 1), 1)
-	return uint32(min(futureBytes/len(r.sub.feeds)/repoBytes, maxGrant))
-}
-
-// askForRepos has a shard feed that is at the end of its log granted more, if it is running out.
-func (r *Reader[T]) askForRepos(l *shardFeed) {
-	has := l.req.From.Loads
-	if r.sub.name == "" || l.req.From.Log < l.granted.Load() || has > l.loads+l.grant/2 {
-		return
-	}
-	from := min(has, l.loads)
-	if !l.grantedAt.IsZero() && from > l.grantFrom {
-		r.readRepos, r.readBytes = r.readRepos+int(from-l.grantFrom), r.readBytes+l.grantBytes
-	}
-	l.grant = max(min(l.nextGrant(), maxGrant, l.loads-from+r.futureRepos()), minGrant)
-	l.grantedAt, l.grantFrom, l.grantBytes = time.Now(), from, 0
-	upTo := from + l.grant
-	if len(l.req.Filter.DIDs) > 0 {
-		upTo = changelog.AllLoads // Only a few of them can be its own.
-	}
-	if r.sub.history {
-		if upTo, l.end = l.loads, l.loads; has >= upTo {
-			return
-		}
-	}
-	l.granted.Store(math.MaxUint64)
-	req := l.req
-	r.sub.done.Go(func() {
-		position, err := r.sub.service.node.Grant(r.sub.ctx, l.shard, r.sub.name, upTo)
-		if errors.Is(err, changelog.ErrUnknownConsumer) { // Only a position can tell a drop from a loss.
-			_, judged := r.sub.service.node.ReadChanges(r.sub.ctx, l.shard, req)
-			err = cmp.Or(judged, err)
-		}
-		if err != nil {
-			r.sub.stop(fmt.Errorf("shard %d: %w", l.shard, err))
-		}
-		l.granted.Store(position)
-		l.makeDue()
-	})
 }

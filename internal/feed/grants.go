@@ -1,0 +1,130 @@
+package feed
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/larkfeed/atmirror/internal/changelog"
+)
+
+const (
+	// A grant is sized to take about so long. Live changes in its shard wait for the repos that are
+	// held already. Those still to be loaded come singly, between the live changes.
+	historyGrantFor = time.Second
+	futureGrantFor  = 4 * time.Second
+	minGrant        = 2
+	maxGrant        = 1024
+	// A grant that came to less than smallGrantBytes has waited for its turns, which a smaller one would too.
+	smallGrantBytes = 32 << 10
+	// futureBytes is about the most that a consumer is granted, in all shards, of repos that have yet to be loaded.
+	// They may all come at once, and its live changes then wait for them.
+	futureBytes = 16 << 20
+
+	// A repo that is granted before it is loaded takes a page of its own, which costs several times as much as the repo.
+	// So while a shard keeps up briskLoads a second, they gather for gatherFor, and are granted together. No change of one waits for that.
+	briskLoads = 8
+	gatherFor  = 500 * time.Millisecond
+)
+
+// loadPace follows how fast a shard loads repos.
+type loadPace struct {
+	last, counted     uint32
+	lastAt, countedAt time.Time
+	brisk             int // counts in a row
+}
+
+// isBrisk takes the shard's last load number. One burst does not count, nor do the repos that were there at first.
+func (p *loadPace) isBrisk(loads uint32) bool {
+	now := time.Now()
+	if loads != p.last {
+		p.last, p.lastAt = loads, now
+	}
+	if elapsed := now.Sub(p.countedAt); elapsed >= time.Second {
+		if p.brisk++; float64(loads-p.counted) < briskLoads*elapsed.Seconds() {
+			p.brisk = 0
+		}
+		p.counted, p.countedAt = loads, now
+	}
+	return p.brisk > 1 && now.Sub(p.lastAt) < gatherFor
+}
+
+// hasGathered reports whether so many repos, which have been loaded since the last grant, are to be granted now.
+func (r *Reader[T]) hasGathered(l *shardFeed, waiting uint32) bool {
+	return waiting > 0 && (waiting >= l.grant || time.Since(l.grantedAt) >= gatherFor || r.sub.shared.tails[l.shard].changedLoad.Load() > l.req.From.Loads)
+}
+
+// nextGrant sizes a grant by how the last one went.
+func (l *shardFeed) nextGrant() uint32 {
+	history, usual := l.req.From.Loads < l.loads, futureGrantFor
+	if history {
+		usual = historyGrantFor
+	}
+	switch took := time.Since(l.grantedAt); {
+	case took < usual/8 && history && l.grantBytes < leastPageBytes: // Each grant waits for Raft, which is most of a narrow filter's time.
+		return l.grant * 16
+	case took < usual/8:
+		return l.grant * 4
+	case took < usual/2, history && l.grantBytes < smallGrantBytes/2:
+		return l.grant * 2
+	case took > 2*usual && (!history || l.grantBytes > smallGrantBytes):
+		return l.grant / 2
+	}
+	return l.grant
+}
+
+// futureRepos is a shard's share of futureBytes.
+func (r *Reader[T]) futureRepos() uint32 {
+	repoBytes := max(r.readBytes/max(r.readRepos, 1), 1)
+	return uint32(min(futureBytes/len(r.sub.feeds)/repoBytes, maxGrant))
+}
+
+// askForRepos has a shard feed that is at the end of its log granted more, if it is running out.
+func (r *Reader[T]) askForRepos(l *shardFeed) {
+	has := l.req.From.Loads
+	if r.sub.name == "" || l.req.From.Log < l.granted.Load() || has > l.loads+l.grant/2 {
+		return
+	}
+	from := min(has, l.loads)
+	waiting, gathers := l.loads-from, !r.sub.history && l.pace.isBrisk(l.loads)
+	if gathers && !r.hasGathered(l, waiting) {
+		return
+	}
+	if !l.grantedAt.IsZero() && from > l.grantFrom {
+		r.readRepos, r.readBytes = r.readRepos+int(from-l.grantFrom), r.readBytes+l.grantBytes
+	}
+	if !gathers {
+		l.grant = max(min(l.nextGrant(), maxGrant, waiting+r.futureRepos()), minGrant)
+	} else if waiting >= l.grant {
+		l.grant = max(min(l.nextGrant(), maxGrant, 2*waiting), minGrant)
+	}
+	l.grantedAt, l.grantFrom, l.grantBytes = time.Now(), from, 0
+	upTo := from + l.grant
+	if gathers {
+		upTo = min(upTo, l.loads)
+	}
+	if len(l.req.Filter.DIDs) > 0 {
+		upTo = changelog.AllLoads // Only a few of them can be its own.
+	}
+	if r.sub.history {
+		if upTo, l.end = l.loads, l.loads; has >= upTo {
+			return
+		}
+	}
+	l.granted.Store(math.MaxUint64)
+	req := l.req
+	r.sub.done.Go(func() {
+		position, err := r.sub.service.node.Grant(r.sub.ctx, l.shard, r.sub.name, upTo)
+		if errors.Is(err, changelog.ErrUnknownConsumer) { // Only a position can tell a drop from a loss.
+			_, judged := r.sub.service.node.ReadChanges(r.sub.ctx, l.shard, req)
+			err = cmp.Or(judged, err)
+		}
+		if err != nil {
+			r.sub.stop(fmt.Errorf("shard %d: %w", l.shard, err))
+		}
+		l.granted.Store(position)
+		l.makeDue()
+	})
+}
