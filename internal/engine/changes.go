@@ -102,7 +102,9 @@ func (n *Node) registerChangeCalls() changeCalls {
 // ReadChanges returns what follows a position in one shard. It does not wait for more.
 func (n *Node) ReadChanges(ctx context.Context, shard int, req changelog.Request) (changelog.Page, error) {
 	page, err := changelog.ReadAndMark(req,
-		func(req changelog.Request) (changelog.Page, error) { return n.calls.readChanges.Call(ctx, shard, req) },
+		func(req changelog.Request) (changelog.Page, error) {
+			return n.calls.readChanges.CallFirst(ctx, n.TailSource(shard), shard, req)
+		},
 		func(m changelog.Marking) (changelog.Marked, error) { return n.calls.putMarks.Call(ctx, shard, m) })
 	if errors.Is(err, changelog.ErrRewound) {
 		// The refusal does not wait long for a shard that cannot store it.

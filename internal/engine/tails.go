@@ -30,9 +30,9 @@ type shardTail struct {
 	Tail  changelog.Tail
 }
 
-// TailSource returns the node that leads a shard, or 0 if that is unknown or this node has a replica.
+// TailSource returns the node that leads a shard, or 0 if that is unknown or this node's replica will do.
 func (n *Node) TailSource(shard int) rpc.NodeID {
-	if at := n.cluster.Locate(shard); !at.Held && at.Leader != n.cluster.Node() {
+	if at := n.cluster.Locate(shard); at.Leader != n.cluster.Node() && (!at.Held || n.views.Spared(shard)) {
 		return at.Leader
 	}
 	return 0

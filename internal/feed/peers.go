@@ -10,7 +10,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
-// The tails of shards that this node has no replica of come in one stream from each leader. That only saves
+// The tails of shards that this node has no replica of, or only a slow one, come in one stream from each leader. That only saves
 // calls: a shard is asked by itself whenever no stream speaks for it, which is what finds its next leader.
 
 // streamPatience is how long a stream may say nothing of a shard before the shard is asked.

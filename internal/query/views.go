@@ -21,6 +21,8 @@ const (
 	barrierPatience = 400 * time.Millisecond
 	applyPatience   = 100 * time.Millisecond
 	laggingFor      = 3 * time.Second
+	// The change log is read from the leader for sparedFor more, since finding that a follower still lags takes the readers' time.
+	sparedFor = 10 * time.Second
 	// A log is read with no barrier for up to barrierEvery.
 	barrierEvery = time.Second
 )
@@ -51,6 +53,12 @@ func (vs *Views) barriersOf(s int) *barriers { return &vs.barriers[s] }
 func (vs *Views) ledElsewhere(s int) bool {
 	leader := vs.cluster.Locate(s).Leader
 	return vs.cluster.Led(s) && leader != 0 && leader != vs.cluster.Node()
+}
+
+// Spared reports whether the readers of a shard's change log should go to another node that leads it, since this one is slow.
+func (vs *Views) Spared(s int) bool {
+	lagsUntil := time.Duration(vs.barriersOf(s).lagsUntil.Load())
+	return (lagsUntil != 0 && time.Since(vs.started) < lagsUntil+sparedFor || vs.cluster.Spared()) && vs.ledElsewhere(s)
 }
 
 // barrier waits until this replica has all that was committed before the call, or asks for the call to go to the leader.
