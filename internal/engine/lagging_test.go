@@ -44,4 +44,12 @@ func TestANodeWithAFullDiskPassesReadsOn(t *testing.T) {
 	w.converge()
 	w.audit()
 	require.Equal(t, nodes[1].consume("reader"), w.consume("reader"))
+	w.eventually(func() error {
+		for s := range w.node.Shards() {
+			if w.node.TailSource(s) == 0 {
+				return errors.New("it still reads a change log from its own replica")
+			}
+		}
+		return nil
+	})
 }
