@@ -20,7 +20,7 @@ const (
 	recentBytes    = 64 << 10
 	recentOverhead = 48
 	// It keeps nothing once so many batches have come without a read.
-	recentUnread = 1024
+	recentUnread = 256
 )
 
 // ChangeRow is an entry of the change log at its position.
@@ -31,9 +31,8 @@ type ChangeRow struct {
 
 // LogHeader is what a follower of the change log needs of the [Header].
 type LogHeader struct {
-	Format   int       `cbor:"1,keyasint"`
-	Changes  ChangeLog `cbor:"40,keyasint"`
-	Erasures uint32    `cbor:"81,keyasint"`
+	Changes  ChangeLog
+	Erasures uint32
 }
 
 // RecentChanges takes the end of one shard's change log from the batches that its replica commits, for as long as somebody
@@ -70,8 +69,9 @@ func (r *RecentChanges) Wrote(s Shard, batch []byte) {
 	}
 	header := r.takeRowsLocked(s, batch)
 	if header != nil {
-		r.header = LogHeader{}
-		if cbor.Unmarshal(header, &r.header) != nil || r.header.Format > version.Newest {
+		var h Header
+		err := cbor.Unmarshal(header, &h)
+		if r.header = (LogHeader{h.Changes, h.Erasures}); err != nil || h.Format > version.Newest {
 			r.known = false // The store's reader says what is wrong.
 		} else if !r.known {
 			r.known, r.after, r.rows, r.bytes = true, r.header.Changes.Head, nil, 0
