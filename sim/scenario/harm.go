@@ -31,6 +31,7 @@ var nodeFaults = withHalfBreaks(map[string]nodeFault{
 	"cut-link":  {do: (*run).cutLink, undo: (*run).heal, lasting: true},
 	"join":      {do: (*run).revive},
 	"pause":     {do: plainly(Node.Pause), undo: plainly(Node.Resume)},
+	"slow":      {do: (*run).slow, undo: func(r *run, ctx context.Context, _ Step, n member) error { return r.slow(ctx, Step{Times: 1}, n) }, lasting: true},
 	"partition": {do: (*run).cutOff, undo: (*run).heal},
 	"wipe":      {do: plainly(Node.Kill, Node.WipeDisk), undo: (*run).revive},
 	"old-disk":  {do: plainly(Node.SaveDisk), undo: (*run).revertDisk},
@@ -164,6 +165,14 @@ func (r *run) pad(ctx context.Context, s Step, n member) error {
 		return fmt.Errorf("pad %s, which needs a checkout: %w\n%s", n, err, out)
 	}
 	return nil
+}
+
+func (r *run) slow(_ context.Context, s Step, n member) error {
+	process, err := able[*nodes.Node](n, "slowing")
+	if err != nil {
+		return err
+	}
+	return process.Slow(s.Times)
 }
 
 func (r *run) cutPower(_ context.Context, _ Step, n member) error {

@@ -45,7 +45,7 @@ type Step struct {
 	Choices  []Step       `toml:"choices"`  // for chaos
 	Gap      sim.Duration `toml:"gap"`      // for chaos and time-repairs: the mean time between faults
 
-	Times  float64       `toml:"times"`  // for overload and catch-up: the rate to offer, as a multiple of the best that the nodes have applied. For limit-memory: data over memory
+	Times  float64       `toml:"times"`  // for overload and catch-up: the rate to offer, as a multiple of the best that the nodes have applied. For limit-memory: data over memory. For slow: the share of its CPU that is left
 	Demand *check.Demand `toml:"demand"` // for read
 }
 
@@ -107,6 +107,8 @@ func (s Step) validate(c Cluster) error {
 		return fmt.Errorf(`%s needs a multiple of the best rate and a name, such as times = 1.5, measure = "over"`, s.Do)
 	case s.Do == "limit-memory" && !(s.Times > 0):
 		return errors.New("limit-memory needs the ratio of data to memory, such as times = 4")
+	case s.Do == "slow" && !(s.Times >= 0.01 && s.Times <= 1):
+		return errors.New("slow needs the share of its CPU that the node keeps, such as times = 0.33")
 	case s.Do == "follow" && !slices.Contains([]check.Detail{check.Heads, check.Ops, check.Full}, s.Detail):
 		return fmt.Errorf("detail is %q, want heads, ops or full", s.Detail)
 	case (s.Do == "partition" || s.Do == "cut-link") && !c.Proxies:

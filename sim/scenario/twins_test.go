@@ -19,7 +19,7 @@ func TestScenarios(t *testing.T) {
 	// Their simulated networks share this process. If it stalls for seconds, faults pass
 	// unmet, and hosts count requests in a later window than the one they were sent for.
 	running := make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/8))
-	for _, name := range []string{"small/chaos", "small/zones", "small/hosts", "small/quiet", "small/accounts", "small/resync-race", "smoke", "small/stampede", "small/cold-restart", "small/serve", "small/deep"} {
+	for _, name := range []string{"small/chaos", "small/zones", "small/hosts", "small/quiet", "small/accounts", "small/resync-race", "smoke", "small/stampede", "small/cold-restart", "small/serve", "small/deep", "small/slow-node"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			running <- struct{}{}

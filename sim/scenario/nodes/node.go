@@ -39,7 +39,8 @@ type Node struct {
 
 type process struct {
 	cmd      *exec.Cmd
-	expected atomic.Bool // we ended it, so it did not crash
+	expected atomic.Bool  // we ended it, so it did not crash
+	runsFor  atomic.Int64 // of each slowRound, or 0 if it was never slowed
 	done     chan struct{}
 	err      error // set before done closes
 }
