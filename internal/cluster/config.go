@@ -80,8 +80,8 @@ type Config struct {
 	Derived  func() int64
 	// Waits, if set, times the kinds of work that package replica cannot see. It must not block.
 	Waits func() fitness.Waits
-	// Backlog, if set, is how long events wait in half of the shards that this node leads. It must not block.
-	Backlog func() time.Duration
+	// Backlog, if set, says how long events wait in the shards that this node leads. It must not block.
+	Backlog func() Lateness
 	// ReadWhole, if set, returns nil once every row of the local replica of a group has been read. A call that runs
 	// out of time is made again.
 	ReadWhole func(ctx context.Context, shard int) error

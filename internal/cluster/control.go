@@ -295,7 +295,7 @@ func (c *Cluster) serveOrder(ctx context.Context, o order) (struct{}, error) {
 		})
 	}
 	if len(o.Moves) > 0 && o.Moves[0].Relief {
-		c.log.Info("this node is behind, so it hands a shard's lead to a node with cores to spare", "shard", o.Moves[0].Slot, "to", o.Moves[0].To)
+		c.log.Info("this node is behind or its cores are full, so it hands leads to nodes with cores to spare", "leads", len(o.Moves))
 		c.gauge.relieved(time.Now())
 	}
 	c.moveLeads(ctx, o.Moves)

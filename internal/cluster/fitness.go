@@ -63,7 +63,7 @@ func (c *Cluster) work() (waits fitness.Waits, coresFull bool) {
 	if c.cfg.Waits != nil {
 		waits = c.cfg.Waits()
 	}
-	return waits, c.coresInUse() >= fullBusy
+	return waits, c.coresInUse(0) >= fullBusy
 }
 
 // reluctance ranks nodes for leads and duties, which go to the lowest.

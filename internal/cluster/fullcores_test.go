@@ -23,12 +23,12 @@ func TestANodeThatIsBehindStaysFitAndKeepsItsLeadsUntilItsPeersHaveRoom(t *testi
 			}
 			return 1
 		}
-		cfg.Backlog = func() time.Duration {
+		cfg.Backlog = func() cluster.Lateness {
 			if n.Index > 0 || !late.Load() {
-				return 0
+				return cluster.Lateness{}
 			}
 			surveyed.Add(1)
-			return time.Hour
+			return cluster.Lateness{Backlog: time.Hour}
 		}
 	}})
 	awaitLeads := func(leads int) {
@@ -40,8 +40,8 @@ func TestANodeThatIsBehindStaysFitAndKeepsItsLeadsUntilItsPeersHaveRoom(t *testi
 	s.StartAll()
 	s.Await("balance", func(status cluster.Status) bool { return status.Balanced })
 	late.Store(true)
-	require.Eventually(t, func() bool { return surveyed.Load() >= 8 }, clustertest.Patience, time.Millisecond)
+	require.Eventually(t, func() bool { return surveyed.Load() >= 16 }, clustertest.Patience, time.Millisecond)
 	awaitLeads(2)
 	roomy.Store(true)
-	awaitLeads(1)
+	awaitLeads(0)
 }

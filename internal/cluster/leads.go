@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -16,9 +17,9 @@ const (
 	// round, since each new leader has a backlog to work off.
 	leadsPerRound = 4
 	// A move costs its shard a moment's work. So while any node is behind, the whole cluster makes one in moveSpacing.
+	// A node gets no more than that either, if it has busierBy of its cores more in use than one with more leads.
 	moveSpacing = time.Second
-	// reliefBacklog is how far behind a node must be to lose a lead for it. It also spaces such moves, so that the taker's load has time to show.
-	reliefBacklog = 3 * time.Second
+	busierBy    = 0.1
 	// yieldTime bounds the wait for a voter with newer apps that is slow to take a lead.
 	yieldTime = 8 * time.Second
 	// yieldToAbsent bounds it while that voter is down. With the election before it, commits stay within five seconds.
@@ -32,25 +33,54 @@ const (
 type leadMove struct {
 	Slot   int
 	To     NodeID
-	Relief bool `cbor:",omitempty"` // it leaves because its leader is behind
+	Relief bool `cbor:",omitempty"` // it leaves because its leader cannot do its work
 	// optional says that its leader could go on with it.
 	optional bool
 }
 
-// mover spaces the controller's moves. The zero value is ready.
-type mover struct{ movedAt time.Time }
+// mover makes the controller's moves, which also depend on what it has seen before. The zero value is ready.
+type mover struct {
+	movedAt time.Time
+	trends  map[NodeID]*trend
+	shards  []travels // by slot
+}
 
 func (m *mover) plan(p *picture, ready func(NodeID) bool, now time.Time) map[NodeID][]leadMove {
-	moves, behind, since := p.planLeads(ready), p.anyBehind(), now.Sub(m.movedAt)
-	early := func(move leadMove) bool {
-		return behind && move.optional && (since < moveSpacing || move.Relief && since < reliefBacklog)
+	m.note(p, now)
+	moves := p.planLeadsTo(ready, func(id NodeID) bool { return m.trends[id].calm(LateAge, now) })
+	giver, relief := m.relieve(p, ready, now)
+	waits := len(relief) > 0 || p.anyBehind() && now.Sub(m.movedAt) < moveSpacing
+	for _, from := range slices.Sorted(maps.Keys(moves)) {
+		moves[from] = slices.DeleteFunc(moves[from], func(move leadMove) bool {
+			if !move.optional {
+				return false
+			}
+			taker := m.trends[move.To]
+			if waits || p.work(move.To).Busy > p.work(from).Busy+busierBy && now.Sub(taker.givenAt) < moveSpacing {
+				return true
+			}
+			taker.givenAt, m.movedAt = now, now
+			return false
+		})
 	}
-	for id := range moves {
-		if moves[id] = slices.DeleteFunc(moves[id], early); len(moves[id]) > 0 {
-			m.movedAt = now
+	if len(relief) > 0 && len(moves[giver]) == 0 {
+		moves[giver], m.movedAt, m.trends[giver].movedAt = relief, now, now
+		for _, move := range relief {
+			m.trends[move.To].movedAt = now
 		}
 	}
 	return moves
+}
+
+func (m *mover) note(p *picture, now time.Time) {
+	if m.trends == nil {
+		m.trends, m.shards = map[NodeID]*trend{}, make([]travels, p.Shards)
+	}
+	maps.DeleteFunc(m.trends, func(id NodeID, _ *trend) bool { return p.reports[id] == nil })
+	for id, r := range p.reports {
+		m.trends[id] = cmp.Or(m.trends[id], new(trend))
+		m.trends[id].note(r.Work, now)
+	}
 }
 
 func (p *picture) anyBehind() bool {
@@ -60,23 +90,27 @@ func (p *picture) anyBehind() bool {
 func (p *picture) work(id NodeID) workload { return cmp.Or(p.reports[id], new(report)).Work }
 
 // planLeads returns the moves for each leader to make. Leads leave a node that must not have them, or is unfit, at once.
-// Other moves are optional, and go to ready nodes that have not been relieved: from a node that is distant, is far behind,
+// Other moves are optional, and go to ready nodes that have not been relieved: from a node that is distant,
 // or has at least two leads more. While any node is behind there is only one of those, to a node with cores to spare.
 func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
+	return p.planLeadsTo(ready, p.up)
+}
+
+// planLeadsTo makes optional moves only to calm nodes.
+func (p *picture) planLeadsTo(ready, calm func(NodeID) bool) map[NodeID][]leadMove {
 	leads, given, moves := map[NodeID]int{}, map[NodeID]int{}, map[NodeID][]leadMove{}
 	for _, g := range p.groups[:p.Shards] {
 		if g != nil {
 			leads[g.Leader]++
 		}
 	}
-	// Its only lead would hold the next node up just as well.
-	needsRelief := func(id NodeID) bool { return p.work(id).Backlog > reliefBacklog && leads[id] > 1 }
-	// Few leads move in a round, so the neediest node's go first.
-	// Of those, the ones that have moved least do, or a shard that holds up any node would go round for ever.
+	tired := func(id NodeID) int { return oneIf(p.work(id).Relieved || p.work(id).behind()) }
+	late := func(g *ledGroup) int { return p.work(g.Leader).lateness(g.Slot) }
+	// Few leads move in a round, so the neediest node's go first. Of those, the ones without a backlog do, and then those that have moved least.
 	led := slices.DeleteFunc(slices.Clone(p.groups), func(g *ledGroup) bool { return g == nil })
 	slices.SortStableFunc(led, func(a, b *ledGroup) int {
 		return cmp.Or(cmp.Compare(p.reluctance(b.Leader), p.reluctance(a.Leader)),
-			oneIf(needsRelief(b.Leader))-oneIf(needsRelief(a.Leader)), leads[b.Leader]-leads[a.Leader], cmp.Compare(a.Term, b.Term))
+			leads[b.Leader]-leads[a.Leader], late(a)-late(b), cmp.Compare(a.Term, b.Term))
 	})
 	behind := p.anyBehind()
 	for _, g := range led {
@@ -92,19 +126,17 @@ func (p *picture) planLeads(ready func(NodeID) bool) map[NodeID][]leadMove {
 				continue
 			}
 			w := p.work(id)
-			// A node that was relieved takes leads again from one that now needs it, and has more.
-			rests := w.Relieved && (!needsRelief(g.Leader) || leads[g.Leader]-leads[id] < 2)
-			spare := p.reluctance(id) == eager && !rests && (!behind || !w.behind() && w.Busy < fullBusy)
+			spare := p.reluctance(id) == eager && !w.Relieved && calm(id) && (!behind || !w.behind() && w.Busy < fullBusy)
 			if (forced || ready(id) && (spare || flawed && p.reluctance(id) < unfit)) &&
-				(to == 0 || cmp.Or(cmp.Compare(p.reluctance(id), p.reluctance(to)), leads[id]-leads[to]) < 0) {
+				(to == 0 || cmp.Or(cmp.Compare(p.reluctance(id), p.reluctance(to)), tired(id)-tired(to), leads[id]-leads[to]) < 0) {
 				to = id
 			}
 		}
 		even := leads[g.Leader]-leads[to] < 2 && p.reluctance(g.Leader) == eager
-		if to == 0 || !forced && (even && !needsRelief(g.Leader) || given[to] >= leadsPerRound) {
+		if to == 0 || !forced && (even || given[to] >= leadsPerRound) {
 			continue
 		}
-		moves[g.Leader] = append(moves[g.Leader], leadMove{Slot: slot, To: to, Relief: optional && even, optional: optional})
+		moves[g.Leader] = append(moves[g.Leader], leadMove{Slot: slot, To: to, optional: optional})
 		if slot != p.metaSlot() {
 			leads[g.Leader]--
 			leads[to]++

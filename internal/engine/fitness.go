@@ -24,8 +24,8 @@ import (
 
 const (
 	workPoll = 200 * time.Millisecond
-	// A full ring caps how long events wait on a node. So once they wait lateAge, the time for which they have done so counts too.
-	lateAge = fitness.Behind / 2
+	// A late shard that gets no further for stuckAfter waits for something else than this node's cores.
+	stuckAfter = 3 * time.Second
 	// So many peers are asked to dial a server, and get peerDialTime for it.
 	dialingPeers = 2
 	peerDialTime = time.Second
@@ -38,6 +38,7 @@ type workTimer struct {
 	reach            map[fitness.Kind]*fitness.Reach
 	age, standstill  atomic.Int64 // of the events in hand; each is a time.Duration
 	lagging          atomic.Bool  // some shard is behind, and getting further
+	lateness         atomic.Pointer[cluster.Lateness]
 	dial             *rpc.NodeMethod[[]string, bool]
 }
 
@@ -49,10 +50,11 @@ func (w *workTimer) waits() (waits fitness.Waits) {
 	return waits
 }
 
-// backlog is how long events wait in half of the shards that this node leads, or have been late.
-func (w *workTimer) backlog() time.Duration { return time.Duration(w.age.Load()) }
+func (w *workTimer) backlog() cluster.Lateness {
+	return *cmp.Or(w.lateness.Load(), new(cluster.Lateness))
+}
 
-func (w *workTimer) behind() bool { return w.backlog() > fitness.Behind }
+func (w *workTimer) behind() bool { return time.Duration(w.age.Load()) > fitness.Behind }
 
 // wireFitness returns the network for requests to the hosts and the directory.
 func (n *Node) wireFitness() machine.Network {
@@ -82,17 +84,33 @@ func (n *Node) watchWork() {
 	for _, reach := range n.work.reach {
 		n.wg.Go(func() { reach.Run(n.ctx) })
 	}
-	var oldest map[*shard.Leader]time.Time
+	var oldest, passedAt map[*shard.Leader]time.Time
 	var commits int64
 	for movedAt, timelyAt := time.Now(), time.Now(); syncx.Sleep(n.ctx, workPoll); {
 		var ages []time.Duration
-		before, lagging := oldest, false
-		oldest = map[*shard.Leader]time.Time{}
+		late := cluster.Lateness{Late: map[int]time.Duration{}}
+		before, passedBefore, lagging := oldest, passedAt, false
+		oldest, passedAt = map[*shard.Leader]time.Time{}, map[*shard.Leader]time.Time{}
 		for _, found := range n.leaders.Range {
 			l := found.(*shard.Leader)
-			if oldest[l], ages = l.Oldest(), append(ages, l.OwnDelay()); !before[l].IsZero() && !before[l].Equal(oldest[l]) {
-				movedAt, lagging = time.Now(), lagging || l.OwnDelay() > lateAge
+			wait := l.OwnDelay()
+			if oldest[l], ages = l.Oldest(), append(ages, wait); !before[l].IsZero() && !before[l].Equal(oldest[l]) {
+				movedAt, lagging = time.Now(), lagging || wait > cluster.LateAge
 			}
+			if passedAt[l] = passedBefore[l]; !before[l].Equal(oldest[l]) {
+				passedAt[l] = time.Now()
+			} else if time.Since(passedAt[l]) > stuckAfter {
+				wait = 0
+			}
+			if l.Backlogged() {
+				wait = max(wait, fitness.Behind)
+			}
+			if late.Worst = max(late.Worst, wait); wait > cluster.LateAge {
+				late.Late[l.ID()] = wait
+			}
+		}
+		if len(n.streams) > 0 && !slices.ContainsFunc(n.streams, func(s stream) bool { return !s.Trails() }) {
+			late.Worst = max(late.Worst, fitness.Behind)
 		}
 		if now := n.env.Stats.Tried.Load(); now != commits { // Many events may have come at the same moment.
 			commits, movedAt = now, time.Now()
@@ -102,12 +120,15 @@ func (n *Node) watchWork() {
 		if len(ages) < 2 {
 			standstill = fitness.Unknown // One shard that is stuck would be so on any node.
 		}
-		if age < lateAge {
+		// A full ring caps how long events wait on a node. So the time for which they have been late counts too.
+		if age < cluster.LateAge {
 			timelyAt = time.Now()
 		}
 		n.work.age.Store(int64(max(age, time.Since(timelyAt))))
 		n.work.standstill.Store(int64(standstill))
 		n.work.lagging.Store(lagging)
+		late.Backlog = max(age, 0)
+		n.work.lateness.Store(&late)
 	}
 }
 

@@ -159,6 +159,12 @@ func (r *Router) Release(shard int, seq atp.Seq) {
 	}
 }
 
+// Trails is [Source.Trails].
+func (r *Router) Trails() bool {
+	e, _ := r.current()
+	return e.src != nil && e.src.Trails()
+}
+
 // Status returns the state of this node's source, or else of the reader's.
 func (r *Router) Status() Status {
 	r.mu.Lock()

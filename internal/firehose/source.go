@@ -159,7 +159,9 @@ type Source struct {
 	highestCursor atp.Seq
 	// emptyAt is when a replay last found the relay's window empty.
 	emptyAt time.Time
-	status  Status
+	// trailedAt is when a replicated cursor had last stayed ahead of the live connection.
+	trailedAt time.Time
+	status    Status
 	// all overrides Holds.
 	all bool
 }
@@ -254,6 +256,9 @@ func (s *Source) Release(shard int, seq atp.Seq) {
 	if seq < l.released {
 		l.outdated = false // Some leader has moved the cursor to the new numbering.
 	}
+	if s.ring.placed && !l.outdated && min(l.released, seq) > s.ring.head {
+		s.trailedAt = time.Now()
+	}
 	l.released = seq
 	switch sub := s.subs[shard]; {
 	case sub != nil && sub.pos > s.ring.head:
@@ -263,6 +268,13 @@ func (s *Source) Release(shard int, seq atp.Seq) {
 	default:
 		s.ring.evict(l, seq, l.end())
 	}
+}
+
+// Trails reports whether the live connection is still reading frames that other nodes' shards have done with.
+func (s *Source) Trails() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return max(time.Since(s.trailedAt), time.Since(s.status.LastFrame)) < s.time.slice
 }
 
 // Status returns the current state.

@@ -51,9 +51,7 @@ func TestOneNodeBehindChild(t *testing.T) {
 	inBubble(t, func(ctx context.Context, t *testing.T) {
 		leads := overload(ctx, t, 1)
 		require.Less(t, slices.Min(leads), leads[0], "the others have room")
-		for i := 1; i < len(leads); i++ {
-			require.GreaterOrEqual(t, leads[i], max(leads[i-1]-1, 1), "%v", leads)
-		}
+		require.True(t, slices.IsSortedFunc(leads, func(a, b int) int { return b - a }), "it got leads back: %v", leads)
 	})
 }
 
