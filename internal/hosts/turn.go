@@ -83,6 +83,9 @@ func (t *Turn) Class() Class { return t.job.Class }
 // Yield runs wait before the turn's first request. Few other turns begin meanwhile.
 func (t *Turn) Yield(wait func() error) error { return t.job.Yield(wait) }
 
+// Aside runs wait, which is for the directory or a relay. Only so many turns do that at once.
+func (t *Turn) Aside(wait func()) { t.job.Aside(wait) }
+
 // Stored says that what the turn fetched is in the log, so that another may begin.
 func (t *Turn) Stored() { t.job.Stored() }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/shard/entry"
 	"github.com/larkfeed/atmirror/internal/shard/resync"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 // hostPort is the shard as the hosts service sees it.
@@ -63,7 +62,6 @@ func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) 
 	}
 	j := p.l.jobs.NewJob(ctx, host, did, turn)
 	defer j.Cancel()
-	syncx.GrowStack()
 	p.l.work(did, job{j, make(chan struct{})}, turn)
 }
 

@@ -26,6 +26,7 @@ type Method[Req, Resp any] struct {
 	handler func(context.Context, int, Ticket, Req) (Resp, error)
 	joint   Joint[Req, Resp]          // if set, in the place of handler
 	tickets *Method[struct{}, Ticket] // nil unless it is an order
+	brief   bool                      // its handler never waits
 	running running
 	usage   Usage
 }
@@ -58,6 +59,13 @@ type batchAnswer[Resp any] struct {
 // the call routed again. Other errors end it, and keep their text.
 func Register[Req, Resp any](c *Endpoint, name string, target Target, handler func(ctx context.Context, shard int, req Req) (Resp, error)) *Method[Req, Resp] {
 	return register(c, name, target, func(ctx context.Context, shard int, _ Ticket, req Req) (Resp, error) { return handler(ctx, shard, req) })
+}
+
+// RegisterBrief is [Register] for a handler that never waits. One goroutine runs it for all of a node's shards in a call.
+func RegisterBrief[Req, Resp any](c *Endpoint, name string, target Target, handler func(ctx context.Context, shard int, req Req) (Resp, error)) *Method[Req, Resp] {
+	m := Register(c, name, target, handler)
+	m.brief = true
+	return m
 }
 
 func register[Req, Resp any](c *Endpoint, name string, target Target, handler func(context.Context, int, Ticket, Req) (Resp, error)) *Method[Req, Resp] {
@@ -273,7 +281,7 @@ func (m *Method[Req, Resp]) runBatch(ctx context.Context, b batch[Req]) ([]Resp,
 		switch {
 		case !m.running.enter(slot, shards):
 			errs[i] = &failure{Text: tooManyRunning, Retry: true, Leader: m.c.cluster.Leader(slot)}
-		case i == len(b.Slots)-1:
+		case m.brief || i == len(b.Slots)-1:
 			run(i)
 		default:
 			wg.Add(1)

@@ -9,7 +9,7 @@
 // taken, so jobs that block after their download hold back the rest. A job that
 // has waited a moment for its permit or its host gives up its slot, so a slow
 // host holds up only itself. Last, each queue's window shrinks as the node fills
-// with such jobs.
+// with such jobs. Those that wait for the directory or a relay are counted apart, and stop only their own queue.
 //
 // A downloaded repo's commits wait until it is stored, so first loads get only
 // as many slots as the node can work off in about a second. They start with few.
@@ -22,7 +22,6 @@ package dispatch
 import (
 	"context"
 	"log/slog"
-	"math/bits"
 	"runtime"
 	"slices"
 	"sync"
@@ -30,6 +29,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
 	"github.com/larkfeed/atmirror/internal/memory"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 const (
@@ -49,6 +49,7 @@ const (
 	promptBytes = 8 << 20
 	// A queue gets a 16th of the room left under crowdedJobs, and at least one
 	// job until the pool has maxJobs. Under half of crowdedJobs it has its whole window.
+	// Of jobs that wait aside, it may have half of the room that such leave under crowdedJobs, and at least one.
 	crowdedJobs = 2048
 	maxJobs     = 8192
 
@@ -68,6 +69,7 @@ type Source interface {
 type Dispatcher struct {
 	log       *slog.Logger
 	mostSlots float64
+	crew      syncx.Crew
 
 	mu     sync.Mutex
 	shards map[int]*shard
@@ -89,9 +91,10 @@ type shard struct {
 }
 
 type pool struct {
-	size float64 // in slots
-	held int
-	jobs int // admitted and not finished, except those whose hosts keep silent
+	size  float64 // in slots
+	held  int
+	jobs  int // admitted and not finished, except those whose hosts keep silent
+	aside int // that wait for another server than their host
 
 	ready  [priority.NumClasses]readyList
 	picker priority.Picker
@@ -114,10 +117,12 @@ type queue struct {
 	failing bool // its host was down, and no job has succeeded since
 	asleep  bool // until a timer says that its host may be tried again
 	level   uint8
+	light   bool // its last job was a small and prompt load of an idle repo
 
 	jobs              int
 	out, window       int // jobs asking or at the host, and their bound
 	asking, maxAsking int // those that wait for a permit; the bound rises while permits come promptly
+	aside             int // those of out that wait for another server
 }
 
 // rowCursor is a place in one shard's rows. It only moves forward, since the rows
@@ -214,12 +219,24 @@ func (d *Dispatcher) pool(q *queue) *pool {
 }
 
 func (d *Dispatcher) canStartLocked(q *queue) bool {
-	window := q.window
-	if jobs := d.pool(q).jobs; jobs >= crowdedJobs/2 {
-		window = min(window, max(1, (crowdedJobs-jobs)/16))
+	p, window := d.pool(q), q.window
+	if p.jobs >= crowdedJobs/2 {
+		window = min(window, max(1, (crowdedJobs-p.jobs)/16))
+	}
+	if q.aside >= max(1, (crowdedJobs-p.aside)/2) {
+		return false
 	}
 	l := q.laneInTurn()
 	return !q.asleep && q.out < window && q.asking < q.maxAsking && l != nil && (len(l.next) > 0 || q.reading == nil)
+}
+
+// goLocked runs fn for a shard, whose detach waits for it.
+func (d *Dispatcher) goLocked(s *shard, fn func()) {
+	s.busy.Add(1)
+	d.crew.Go(func() {
+		defer s.busy.Done()
+		fn()
+	})
 }
 
 // reviewLocked must follow every change to a queue.
@@ -269,7 +286,7 @@ func (d *Dispatcher) fillLocked(p *pool) {
 			q.reading = l
 			p.held++
 			from, n := l.cursors[0], 2*min(max(q.jobs, q.maxAsking)+3, maxAsking)
-			from.shard.busy.Go(func() { d.read(p, q, l, from, n) })
+			d.goLocked(from.shard, func() { d.read(p, q, l, from, n) })
 		default:
 			l.cursors = l.cursors[1:]
 		}
@@ -321,47 +338,4 @@ func (d *Dispatcher) claimedLocked(q *queue, l *lane, it item) bool {
 		j.again[l.rows] = it.shard
 	}
 	return j != nil
-}
-
-// Each level holds hosts whose first load needs about twice as long as the last.
-const (
-	levels    = 24
-	longLevel = 6 // 32 s
-)
-
-func levelOf(backlog time.Duration) uint8 {
-	return uint8(min(bits.Len64(uint64(backlog/time.Second)), levels-1))
-}
-
-// readyList holds the queues of one class that could start a job. It serves the
-// host with the longest way to go, since that host decides when the load ends,
-// but gives every fourth turn to the other levels in rotation.
-type readyList struct {
-	levels   [levels][]*queue
-	occupied uint32
-	turns    uint8
-	rotation int
-}
-
-func (r *readyList) empty() bool { return r.occupied == 0 }
-
-func (r *readyList) push(q *queue) {
-	r.levels[q.level] = append(r.levels[q.level], q)
-	r.occupied |= 1 << q.level
-}
-
-func (r *readyList) pop() *queue {
-	level := bits.Len32(r.occupied) - 1
-	if r.turns++; r.turns%4 == 0 {
-		if below := r.occupied & (1<<r.rotation - 1); below != 0 {
-			level = bits.Len32(below) - 1
-		}
-		r.rotation = level
-	}
-	q := r.levels[level][0]
-	r.levels[level][0] = nil
-	if r.levels[level] = r.levels[level][1:]; len(r.levels[level]) == 0 {
-		r.occupied &^= 1 << level
-	}
-	return q
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/hosts/priority"
-	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 type phase uint8
@@ -56,8 +55,7 @@ func (d *Dispatcher) spawnNextLocked(p *pool, q *queue, l *lane) {
 	q.asking++
 	j.holdLocked(true)
 	j.timer = time.AfterFunc(slotGrace, j.park)
-	it.shard.busy.Go(func() {
-		syncx.GrowStack()
+	d.goLocked(it.shard, func() {
 		defer j.finish()
 		it.shard.source.Run(it.shard.ctx, j)
 	})
@@ -168,6 +166,14 @@ func (j *Job) Yield(wait func() error) error {
 	return wait()
 }
 
+// Aside runs wait, which is for another server than the job's host. A queue starts no more jobs while it has its share of such.
+func (j *Job) Aside(wait func()) {
+	count := func(n int) { j.change(func(q *queue) { q.aside, j.pool.aside = q.aside+n, j.pool.aside+n }) }
+	count(1)
+	defer count(-1)
+	wait()
+}
+
 // Fetching says that the job waits for its host again.
 func (j *Job) Fetching() {
 	j.change(func(q *queue) {
@@ -212,10 +218,11 @@ func (j *Job) Returned(ok bool, bytes int64) {
 // Stored says that the job only waits for the log now, which has bounds of its own. It gives up its slots.
 func (j *Job) Stored() { j.change(func(*queue) { j.releaseLocked() }) }
 
-// releaseLocked may be repeated, since a job without slots has no say in the pool's size.
+// releaseLocked may be repeated.
 func (j *Job) releaseLocked() {
-	if j.phase == working && j.Class != priority.Repair {
+	if j.phase == working && j.Class != priority.Repair && j.holds > 0 {
 		j.resizeLocked()
+		j.q.light = j.Class == priority.Backfill && j.bytes < slotBytes && time.Since(j.since) < promptWork/2
 	}
 	j.holdLocked(false)
 }

@@ -82,8 +82,8 @@ func New(cfg Config) *Limiter {
 // Register joins the limiter to the other nodes'. deskOf returns the desk of a shard that this node leads.
 func (l *Limiter) Register(c *cluster.Cluster, deskOf func(shard int) (*permit.Desk, error)) {
 	l.ToLeaders = l.timedOnceRaised(
-		rpc.Register(c.Calls(), "hosts.permits", rpc.Leader, atLeader(deskOf, (*permit.Desk).Exchange)).CallEach,
-		permit.Timed(rpc.Register(c.Calls(), "hosts.permits.timed", rpc.Leader, atLeader(deskOf, (*permit.Desk).ExchangeTimed)).CallEach))
+		rpc.RegisterBrief(c.Calls(), "hosts.permits", rpc.Leader, atLeader(deskOf, (*permit.Desk).Exchange)).CallEach,
+		permit.Timed(rpc.RegisterBrief(c.Calls(), "hosts.permits.timed", rpc.Leader, atLeader(deskOf, (*permit.Desk).ExchangeTimed)).CallEach))
 	untimed := rpc.RegisterNode(c.Calls(), "hosts.deputy", atDeputy(l, (*permit.Desk).Exchange))
 	timed := rpc.RegisterNode(c.Calls(), "hosts.deputy.timed", atDeputy(l, (*permit.Desk).ExchangeTimed))
 	l.toDeputy = func(node uint64) permit.Send {

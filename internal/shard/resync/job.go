@@ -39,6 +39,7 @@ type Leader interface {
 // Turn is the right to make some requests to one host. See hosts.Turn.
 type Turn interface {
 	Class() actor.Class
+	Aside(wait func())
 	Status(ctx context.Context, did string, needHead bool) (hosts.RepoStatus, error)
 	StillActive(ctx context.Context, did string, since atp.Rev) (status hosts.RepoStatus, byExport, answered bool)
 	Exports(ctx context.Context, did string, since atp.Rev) (hosts.RepoStatus, error)
@@ -190,19 +191,20 @@ func (j *Job) next(r *actor.Repo) step {
 }
 
 // Do takes the planned step, and returns its outcome for the queue to run.
-func (j *Job) Do() func(*actor.Repo) {
+func (j *Job) Do() (outcome func(*actor.Repo)) {
 	switch j.step {
 	case resolve:
-		return j.resolve()
+		j.turn.Aside(func() { outcome = j.resolve() })
 	case vet:
-		return j.vet(&j.state)
+		j.turn.Aside(func() { outcome = j.vet(&j.state) })
 	case check:
-		return j.check(&j.state)
+		outcome = j.check(&j.state)
 	case findKey:
-		return j.findKey()
+		j.turn.Aside(func() { outcome = j.findKey() })
 	default:
-		return j.fetch(&j.state)
+		outcome = j.fetch(&j.state)
 	}
+	return outcome
 }
 
 func (j *Job) resolve() func(*actor.Repo) {
