@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -104,6 +105,25 @@ func TestADeletedShardLeavesNoFile(t *testing.T) {
 	require.NoError(t, n.files.Collect(t.Context(), n.now))
 	require.Empty(t, n.names())
 	require.Zero(t, n.files.DiskBytes())
+}
+
+// Each sweep reads the small packs of all the shard's small repos too.
+func TestAStreamWithManySmallValuesIsSweptLessOften(t *testing.T) {
+	n, small := open(t, vfs.NewMem()), rows{}
+	for i := range 12_800 {
+		small[key(1, kv.TagPack, 0)+fmt.Sprint(i)] = n.value(100)
+	}
+	n.write(1, small)
+	n.fill(1, 2)
+	n.collect()
+	n.collect()
+	n.write(1, rows{key(1, kv.TagPack, 1): nil})
+	began := n.now
+	for len(n.names()) > 0 && n.now.Sub(began) < time.Hour {
+		n.now = n.now.Add(time.Second)
+		require.NoError(t, n.files.Collect(t.Context(), n.now))
+	}
+	require.InDelta(t, 100+120, n.now.Sub(began).Seconds(), 2, "its rest, and the wait for a flush")
 }
 
 func TestStagesThatAreStillDyingAreNotMoved(t *testing.T) {

@@ -18,6 +18,8 @@ const (
 	CollectEvery = time.Second
 	// A stream is swept again after leastRest, or after a second for so many of its bytes. That takes half a percent of a core.
 	leastRest, sweptPerSecond = 10 * time.Second, 4 << 20
+	// A value that is too small for a file is read with the refs, which costs as much as those of so many bytes.
+	smallValueBytes = 32 << 10
 	// mostTwice is how many full files' values may have been moved while a view, such as a backup's, keeps the old ones.
 	mostTwice = 16
 	// hurried divides that rest for stages, and on a tight disk.
@@ -34,7 +36,8 @@ type collector struct {
 
 	mu      syncx.LongMutex
 	sweptAt map[Stream]time.Time
-	doomed  []*file // the store names them no longer, but may after a crash
+	small   map[Stream]int64 // how many values its last scan has found that are no refs
+	doomed  []*file          // the store names them no longer, but may after a crash
 	since   time.Time
 	dying   []*dying // oldest first
 }
@@ -71,7 +74,7 @@ func (f *Files) Collect(ctx context.Context, now time.Time) (err error) {
 	}
 	budget := stepFiles * f.fullBytes(Packs)
 	for s, files := range f.list() {
-		rest := restFor(files, urgent || s.Kind == Stages)
+		rest := c.restFor(s, files, urgent || s.Kind == Stages)
 		if c.sweptAt[s].IsZero() { // A start must not sweep all at once.
 			c.sweptAt[s] = now.Add(-rest / 16 * time.Duration(s.Shard%16))
 		}
@@ -108,8 +111,8 @@ func sizeOf(files []*file) (bytes int64) {
 	return bytes
 }
 
-func restFor(files []*file, hurry bool) time.Duration {
-	rest := time.Duration(sizeOf(files)/sweptPerSecond) * time.Second
+func (c *collector) restFor(s Stream, files []*file, hurry bool) time.Duration {
+	rest := time.Duration((sizeOf(files)+c.small[s]*smallValueBytes)/sweptPerSecond) * time.Second
 	if hurry {
 		rest /= hurried
 	}

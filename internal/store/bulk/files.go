@@ -93,6 +93,7 @@ func Open(db *pebble.DB, o Options) (*Files, error) {
 	}
 	f := &Files{Options: o, db: db, all: map[File]*file{}, next: 1, handles: newHandles(max(o.MostOpen/2, 1))}
 	f.readers.Store(new(generation))
+	f.collector.small = map[Stream]int64{}
 	var sizes errgroup.Group
 	sizes.SetLimit(16) // A cold disk reads a block for every few.
 	for _, name := range names {

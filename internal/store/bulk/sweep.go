@@ -210,6 +210,7 @@ func (f *Files) choose(s Stream, found []*swept, mark File, allowed float64) (vi
 
 // scan visits a stream's refs. It calls between, if set, while no iterator is open.
 func (f *Files) scan(ctx context.Context, s Stream, visit func(key []byte, r Ref), between func() error) error {
+	var small int64
 	for from, end := []byte(s.prefix()), s.prefix().End(); from != nil; {
 		it, err := f.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end})
 		if err != nil {
@@ -221,6 +222,7 @@ func (f *Files) scan(ctx context.Context, s Stream, visit func(key []byte, r Ref
 				from = bytes.Clone(it.Key())
 				break
 			} else if lazy := it.LazyValue(); lazy.Len() != RefLen {
+				small++
 				continue // An older release's pack is not fetched.
 			}
 			var value []byte
@@ -236,6 +238,7 @@ func (f *Files) scan(ctx context.Context, s Stream, visit func(key []byte, r Ref
 			return fmt.Errorf("sweep the %s of shard %d: %w", kindNames[s.Kind], s.Shard, err)
 		}
 	}
+	f.collector.small[s] = small
 	return nil
 }
 
