@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"path/filepath"
 
@@ -31,7 +30,7 @@ func (n *Node) openIndex() (err error) {
 func (n *Node) newMerger() *layers.Merger {
 	return &layers.Merger{
 		DB: n.db, FS: n.tablesFS(), Dir: filepath.Join(n.env.TempDir, "merges"),
-		Step: func(ctx context.Context) error { return sched.Step(n.env.Sched.For(ctx, sched.Merge)) }, Date: n.env.Wall.Witnessed,
+		Sched: n.env.Sched, Date: n.env.Wall.Witnessed,
 		Index: n.index, Reserve: replica.Reserve, Indexing: func() bool { return n.cluster.ActiveVersion() >= version.Seventh },
 		Packing:        func() bool { return n.cluster.ActiveVersion() >= version.Eighth },
 		OnIndexFailure: func(err error) { n.cfg.Logger.Warn("could not write the node's index, and will try again", "err", err) },

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/larkfeed/atmirror/internal/crashpoint"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
@@ -69,7 +70,9 @@ func (m *merge) run(ctx context.Context, guard Guard) (err error) {
 	if m.room() <= cmp.Or(m.ingestAbove, ingestedBytes) && m.inputs[0].tag != kv.TagApp {
 		m.batch, put = m.shard.NewWrites(), func(k, value []byte) error { return m.putInBatch(ctx, guard, k, value) }
 	}
-	err = errors.Join(m.write(ctx, put), m.closeTable())
+	err = m.write(ctx, put)
+	sched.Done(ctx) // The rest waits for the disk.
+	err = errors.Join(err, m.closeTable())
 	defer m.writing.Delete(unlisted{m.shard, m.output.layerID})
 	// What looks like damage is none if the replica has been replaced meanwhile.
 	failure := guard(func() error {
@@ -116,7 +119,7 @@ func (m *merge) write(ctx context.Context, put func(k, value []byte) error) erro
 	for n := 1; rows.next(); n++ {
 		if n%pauseRows == 0 {
 			r.release()
-			if err := m.pause(ctx); err != nil {
+			if err := pause(ctx); err != nil {
 				return err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
@@ -37,7 +38,7 @@ func (m *merge) putInBatch(ctx context.Context, guard Guard, k, value []byte) er
 		return nil
 	}
 	for m.batches%batchesPerLook == 0 && pebbledb.FlushBacklog(pebbledb.Metrics(m.DB)) > mostUnflushed {
-		if !syncx.Sleep(ctx, planEvery/10) {
+		if sched.Done(ctx); !syncx.Sleep(ctx, planEvery/10) {
 			return ctx.Err()
 		}
 	}

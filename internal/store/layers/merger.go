@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
@@ -47,8 +48,8 @@ type Merger struct {
 	Dir string
 	// Hold fails while the node has no whole replica of the shard.
 	Hold func(store.Shard) (Guard, error)
-	// Step, if set, waits until a merge may use its core for another millisecond.
-	Step func(context.Context) error
+	// Sched, if set, has merges yield to live work.
+	Sched *sched.Scheduler
 	// Date, if set, lets merges drop what expiring counters no longer count. It is zero while it is in doubt.
 	Date func() time.Time
 	// OnFailure is told of a merge that failed, and OnIndexFailure of one in the index. They are tried again.
@@ -156,7 +157,7 @@ func (m *Merger) Run(ctx context.Context, shards int) {
 		m.plan(workerPools, func(j job, run func(context.Context) error) {
 			workers.Go(func() {
 				select {
-				case results <- mergeResult{j, run(ctx)}:
+				case results <- mergeResult{j, m.Sched.Run(ctx, sched.Merge, run)}:
 				case <-ctx.Done():
 				}
 			})
@@ -451,10 +452,7 @@ func (m *Merger) newMerge(c *candidate, p plan) *merge {
 }
 
 // pause lets live work have the core, which Go would take away only after ten milliseconds.
-func (m *Merger) pause(ctx context.Context) error {
+func pause(ctx context.Context) error {
 	runtime.Gosched()
-	if m.Step != nil && !m.Behind() {
-		_ = m.Step(ctx) // It fails only with ctx.
-	}
-	return ctx.Err()
+	return sched.Step(ctx)
 }

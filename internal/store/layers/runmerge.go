@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larkfeed/atmirror/internal/actor"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -194,6 +195,7 @@ func (m *Merger) newRunMerge(c census, inputs []*run) *runMerge {
 
 func (job *runMerge) run(ctx context.Context) error {
 	defer func() {
+		sched.Done(ctx)
 		job.close()
 		releaseAll(job.held)
 	}()
@@ -272,7 +274,9 @@ func (m *Merger) mergeRuns(ctx context.Context) {
 	results, tick := make(chan result, len(pools)), time.NewTicker(planEvery)
 	defer tick.Stop()
 	for {
-		p.plan(pools, func(job *runMerge) { workers.Go(func() { results <- result{job, job.run(ctx)} }) })
+		p.plan(pools, func(job *runMerge) {
+			workers.Go(func() { results <- result{job, job.run(m.Sched.For(ctx, sched.Merge))} })
+		})
 		select {
 		case <-ctx.Done():
 			return

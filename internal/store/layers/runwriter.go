@@ -16,6 +16,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/store/internal/codec"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/internal/pagefile"
@@ -76,7 +77,7 @@ func (w *runWriter) write(ctx context.Context, rows *mergeRows, rest func()) err
 	for n := 1; rows.next(); n++ {
 		if n%pauseRows == 0 {
 			rest()
-			if err := w.pause(ctx); err != nil {
+			if err := pause(ctx); err != nil {
 				return err
 			}
 		}
@@ -114,6 +115,7 @@ func (w *runWriter) write(ctx context.Context, rows *mergeRows, rest func()) err
 		return nil
 	}
 	w.page.finish()
+	sched.Done(ctx) // The rest waits for the disk.
 	return errors.Join(w.out.Add(w.label, w.page.out), w.endPart())
 }
 

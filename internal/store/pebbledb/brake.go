@@ -88,6 +88,8 @@ func (f *brakingFile) Write(p []byte) (int, error) {
 	if f.err != nil {
 		f.discard()
 		return 0, f.err
+	} else if len(p) > f.w.Available() {
+		sched.Done(f.ctx) // It may wait for the disk.
 	}
 	return f.bufferedFile.Write(p)
 }
