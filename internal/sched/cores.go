@@ -13,9 +13,12 @@ import (
 const (
 	// stepTime is how long work keeps a core that it has been given. Go would take it away only after ten times that.
 	stepTime = time.Millisecond
+	// A step costs what it takes, up to longestStep. A longer one has mostly waited.
+	longestStep = 10 * stepTime
 	// savedFloor is how much of its floor a class can save up, so that a little work never waits.
-	savedFloor = 20 * time.Millisecond
+	savedFloor = 100 * time.Millisecond
 	// Each step counts as so much youth, or a huge repo would keep its whole class waiting.
+	// One from the floor counts for twice the time that the floor takes to earn it, if that is more.
 	stepRank = 8 * stepTime
 	// period is how often the limit is steered.
 	period = 100 * time.Millisecond
@@ -50,17 +53,18 @@ type cores struct {
 	latency   time.Duration
 	steeredAt time.Time
 	crowdedAt time.Time
-	spent     time.Duration // since then
-	used      float64       // in cores
 }
 
 type queue struct {
 	waiters waiters
-	turn    float64   // rises with each step, by less the more the class weighs
-	owedAt  time.Time // from when its floor owes it a step
+	turn    float64       // rises with each step, by less the more the class weighs
+	owedAt  time.Time     // from when its floor owes it a step
+	spent   time.Duration // since the limit was steered
+	used    float64       // in cores
 }
 
 type waiter struct {
+	task  *task
 	class Class
 	rank  time.Time
 	nth   uint64
@@ -103,10 +107,10 @@ func newCores(count int, p probe, flowing func(time.Time) bool) *cores {
 	return &cores{count: float64(count), probe: p, flowing: flowing, limit: max(1, float64(count)*3/4), steeredAt: time.Now()}
 }
 
-// take waits for a step.
-func (c *cores) take(ctx context.Context, t *task, held func() bool) error {
-	w := &waiter{class: t.classNow(), rank: t.began.Add(time.Duration(t.steps.Load()) * stepRank), held: held, dealt: make(chan struct{}), place: -1}
-	c.join(w)
+// take pays what is owed for the last step, and waits for another.
+func (c *cores) take(ctx context.Context, t *task, held func() bool, owes time.Duration) error {
+	w := &waiter{task: t, class: t.classNow(), rank: t.began.Add(time.Duration(t.youth.Load())), held: held, dealt: make(chan struct{}), place: -1}
+	c.join(w, owes)
 	select {
 	case <-w.dealt:
 		runtime.Gosched() // It may have a floor's step, on a core that others want.
@@ -126,13 +130,14 @@ func (c *cores) take(ctx context.Context, t *task, held func() bool) error {
 	if c.leave(w); ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return c.take(ctx, t, held)
+	return c.take(ctx, t, held, 0)
 }
 
-func (c *cores) join(w *waiter) {
+func (c *cores) join(w *waiter, owes time.Duration) {
 	held := w.isHeld()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.chargeLocked(w.class, owes)
 	if c.joined, w.nth = c.joined+1, c.joined; held {
 		c.siding.add(w)
 	} else {
@@ -159,28 +164,28 @@ func (c *cores) leave(w *waiter) {
 	}
 }
 
-// give takes back the rest of a step, and passes the core on.
-func (c *cores) give(class Class, rest time.Duration) {
+// give pays what is owed for a step, and passes the core on.
+func (c *cores) give(class Class, owes time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if rest > 0 {
-		c.chargeLocked(class, -rest)
-	}
+	c.chargeLocked(class, owes)
 	if c.waiting > 0 {
 		c.dealLocked()
 	}
 }
 
-// floorTime is how long a class's floor takes to earn some work. Even a small node's floors let work end within minutes.
+func (c *cores) floor(class Class) float64 { return shares[class].floor * c.count }
+
+// floorTime is how long a class's floor takes to earn some work.
 func (c *cores) floorTime(class Class, work time.Duration) time.Duration {
-	return time.Duration(float64(work) / (shares[class].floor * max(4, c.count)))
+	return time.Duration(float64(work) / c.floor(class))
 }
 
 func (c *cores) chargeLocked(class Class, work time.Duration) {
 	q := &c.queues[class]
 	q.turn += work.Seconds() / shares[class].weight
 	q.owedAt = q.owedAt.Add(c.floorTime(class, work))
-	c.spent += work
+	q.spent += work
 }
 
 // dealLocked gives out the steps that floors owe, and then the idle cores. Its caller's own core counts as idle.
@@ -203,11 +208,16 @@ func (c *cores) dealLocked() {
 			c.siding.add(w)
 			continue
 		}
-		if !owed {
+		youth := stepRank
+		if owed {
+			youth = max(youth, 2*c.floorTime(class, stepTime))
+			if earliest := now.Add(-savedFloor); q.owedAt.Before(earliest) {
+				q.owedAt = earliest
+			}
+		} else {
 			c.clock, q.owedAt = q.turn, now // What it gets beyond its floor is no debt.
-		} else if earliest := now.Add(-savedFloor); q.owedAt.Before(earliest) {
-			q.owedAt = earliest
 		}
+		w.task.youth.Add(int64(youth))
 		c.chargeLocked(class, stepTime)
 		close(w.dealt)
 		busy++
@@ -265,8 +275,12 @@ func (c *cores) steerLocked(now time.Time) {
 	if elapsed < period {
 		return
 	}
-	c.used += (float64(c.spent)/float64(elapsed) - c.used) * min(1, float64(elapsed)/float64(4*period))
-	c.steeredAt, c.spent = now, 0
+	for class := range c.queues {
+		q := &c.queues[class]
+		q.used += (float64(q.spent)/float64(elapsed) - q.used) * min(1, float64(elapsed)/float64(4*period))
+		q.spent = 0
+	}
+	c.steeredAt = now
 	if c.latency = c.probe.latency(); c.latency > targetLatency {
 		c.limit *= 0.9
 	} else {
@@ -285,11 +299,25 @@ func (c *cores) state() State {
 	now := time.Now()
 	c.steerLocked(now)
 	hundredths := func(x float64) float64 { return math.Round(100*max(0, x)) / 100 }
-	s := State{LateSeconds: c.latency.Round(time.Millisecond).Seconds(), Used: hundredths(c.used)}
+	var used float64
+	for class := range c.queues {
+		used += c.queues[class].used
+	}
+	s := State{LateSeconds: c.latency.Round(time.Millisecond).Seconds(), Used: hundredths(used)}
 	if c.flowing(now) {
 		s.Share, s.Overloaded = hundredths(c.limit), c.waiting > 0 && now.Sub(c.idleAt) > time.Second
 	}
 	return s
+}
+
+func (c *cores) yielding() (cores float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.steerLocked(time.Now())
+	for class := range classes {
+		cores += max(0, c.queues[class].used-c.floor(class))
+	}
+	return min(cores, c.count)
 }
 
 // Crowded reports whether commits have just waited long for a core. Work that cannot take steps must then make do with fewer.

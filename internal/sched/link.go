@@ -112,6 +112,13 @@ func (l *link) arrivedWithin(d time.Duration, now time.Time) bool {
 	return at != nil && now.Sub(*at) < d
 }
 
+// Applied tells of a commit that another node has taken from the stream. A node that leads nothing sees no others.
+func (s *Scheduler) Applied() {
+	if s != nil {
+		s.link.arrivedAt.Store(new(time.Now()))
+	}
+}
+
 // Arrived takes the age of a commit that has just come in from a source, by its host's clock.
 // It is fresh unless another source may have brought it before.
 func (s *Scheduler) Arrived(from string, age time.Duration, fresh bool) {
@@ -188,6 +195,7 @@ func (b *bucket) pass(ctx context.Context, n int) error {
 		b.passed.Add(int64(n))
 		return nil
 	}
+	defer taskOf(ctx).idledSince(time.Now())
 	select {
 	case b.front <- struct{}{}:
 	case <-ctx.Done():
@@ -212,8 +220,9 @@ type download struct {
 }
 
 func (d download) Read(b []byte) (int, error) {
+	began := time.Now()
 	n, err := d.body.Read(b[:min(len(b), linkBurst)])
-	if err != nil {
+	if taskOf(d.ctx).idledSince(began); err != nil {
 		return n, err
 	}
 	return n, Transfer(d.ctx, n)

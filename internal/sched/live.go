@@ -28,6 +28,8 @@ const (
 	slice = time.Millisecond
 	// A worker whose task has lasted so many slices, as in an app that hangs, no longer counts.
 	stuckSlices = 20
+	// A lane pays for a task's time, up to longestTask. A longer one has mostly waited.
+	longestTask = 100 * slice
 	// While every core is at work, so many goroutines wait for one: the worker that resizing has displaced, and one more.
 	fewRunnable = 2
 )
@@ -54,7 +56,8 @@ type Pool struct {
 // Worker is a goroutine of a pool.
 type Worker struct {
 	pool   *Pool
-	slices int // that have ended during its task
+	slices int  // that have ended during its task
+	aside  bool // its task has stepped aside
 }
 
 type queuedTask struct {
@@ -94,6 +97,7 @@ func (w *Worker) StepAside() {
 		w.pool.mu.Lock()
 		defer w.pool.mu.Unlock()
 		delete(w.pool.workers, w)
+		w.aside = true
 		w.pool.startLocked()
 	}
 }
@@ -147,8 +151,10 @@ func (w *Worker) next(last Lane, took time.Duration) *queuedTask {
 	p := w.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// A longer task has mostly waited.
-	p.used[last] += min(max(took, time.Microsecond), 4*slice) / laneWeights[last]
+	if w.aside {
+		took, w.aside = min(took, slice), false
+	}
+	p.used[last] += min(max(took, time.Microsecond), longestTask) / laneWeights[last]
 	others := len(p.workers)
 	if _, counts := p.workers[w]; counts {
 		others--

@@ -58,6 +58,36 @@ func TestNoLaneStarvesAndCommitsGetTheMost(t *testing.T) {
 	})
 }
 
+func TestLongPagesTakeNoMoreOfThePoolThanTheirShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p Pool
+		var spent [lanes]atomic.Int64
+		var ended sync.WaitGroup
+		end := time.Now().Add(5 * time.Second)
+		var offer func(Lane, time.Duration)
+		offer = func(lane Lane, takes time.Duration) {
+			ended.Add(1)
+			p.Go(lane, time.Time{}, func(*Worker) {
+				defer ended.Done()
+				if time.Now().Before(end) {
+					time.Sleep(takes)
+					spent[lane].Add(int64(takes))
+					offer(lane, takes)
+				}
+			})
+		}
+		p.mu.Lock()
+		p.workers, p.size, p.ticking = map[*Worker]struct{}{}, 4, true // It is never resized.
+		p.mu.Unlock()
+		for range 8 {
+			offer(Commits, slice)
+			offer(Delivery, 16*slice)
+		}
+		ended.Wait()
+		require.InEpsilon(t, float64(laneWeights[Commits]/laneWeights[Delivery]), float64(spent[Commits].Load())/float64(spent[Delivery].Load()), 0.1)
+	})
+}
+
 func TestTasksThatWaitDoNotHoldUpThePool(t *testing.T) {
 	for name, stepAside := range map[string]bool{"announced": true, "hung": false} {
 		t.Run(name, func(t *testing.T) {

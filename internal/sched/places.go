@@ -53,8 +53,9 @@ func Place(ctx context.Context) (leave func(), err error) {
 // Begin is Yield for a download. A repo's commits wait from then on, so a load begins only while older ones are not queueing.
 func Begin(ctx context.Context, strain Strain) error {
 	t := taskOf(ctx)
-	if t == nil || t.classNow() <= Repair {
-		return Step(ctx)
+	if t == nil {
+		return ctx.Err()
 	}
+	defer t.until.Store(0) // The step pays for the request, and not for the wait for its answer.
 	return t.step(ctx, func() bool { return t.heeds(strain) || t.places.overdue.Load() > 0 && t.link.flowing(time.Now()) })
 }

@@ -43,9 +43,10 @@ func (c Class) String() string {
 }
 
 // shares has each class's weight, by which they divide the idle cores, and its floor, as a part of all cores.
+// The floors add up to a quarter, which is all that a node loses while it catches up.
 var shares = [classes]struct{ weight, floor float64 }{
-	Read: {16, 1.0 / 4}, Repair: {16, 1.0 / 8}, Rebuild: {8, 1.0 / 16}, Merge: {8, 1.0 / 8},
-	Keys: {16, 1.0 / 16}, Load: {4, 1.0 / 16}, List: {1, 1.0 / 32}, Upkeep: {1, 1.0 / 64},
+	Read: {16, 24.0 / 256}, Repair: {16, 8.0 / 256}, Rebuild: {8, 6.0 / 256}, Merge: {8, 18.0 / 256},
+	Keys: {16, 3.0 / 256}, Load: {4, 3.0 / 256}, List: {1, 1.0 / 256}, Upkeep: {1, 1.0 / 256},
 }
 
 // Scheduler admits one node's work.
@@ -79,8 +80,9 @@ type task struct {
 	hurried context.Context
 	hurry   func()
 
-	steps atomic.Int64
-	until atomic.Int64 // the end of its latest step, since began
+	youth atomic.Int64 // that its steps have brought it
+	until atomic.Int64 // the end of its latest step, since began; 0 once that has been paid for
+	idled atomic.Int64 // how long it has waited since that began
 }
 
 type taskKey struct{}
@@ -147,6 +149,7 @@ func Do(ctx context.Context, work func() error) error {
 }
 
 // Step waits until the work may use a core for another millisecond. Calls within that time cost next to nothing.
+// Its class pays for the time until the next Step or [Done], so call that before a wait which is not this package's.
 // With a context that is not from For, it only reports whether that has ended.
 func Step(ctx context.Context) error {
 	if t := taskOf(ctx); t != nil {
@@ -160,18 +163,35 @@ func (t *task) step(ctx context.Context, held func() bool) error {
 	if err := ctx.Err(); err != nil || time.Since(t.began) < time.Duration(t.until.Load()) && (held == nil || !held()) {
 		return err
 	}
-	if err := t.cores.take(ctx, t, held); err != nil {
+	if err := t.cores.take(ctx, t, held, t.endStep()); err != nil {
 		return err
 	}
-	t.steps.Add(1)
+	t.idled.Store(0)
 	t.until.Store(int64(time.Since(t.began) + stepTime))
 	return nil
 }
 
-// Done gives back what is left of a step.
+// endStep returns how much longer the step has taken than was paid as it began, which may be less than nothing.
+func (t *task) endStep() time.Duration {
+	until := time.Duration(t.until.Swap(0))
+	if until == 0 {
+		return 0
+	}
+	took := time.Since(t.began) - (until - stepTime) - time.Duration(t.idled.Load())
+	return min(max(took, 0), longestStep) - stepTime
+}
+
+// idledSince leaves a wait out of the price of a step.
+func (t *task) idledSince(began time.Time) {
+	if t != nil {
+		t.idled.Add(int64(time.Since(began)))
+	}
+}
+
+// Done ends a step, and passes its core on.
 func Done(ctx context.Context) {
 	if t := taskOf(ctx); t != nil {
-		t.cores.give(t.classNow(), time.Duration(t.until.Swap(0))-time.Since(t.began))
+		t.cores.give(t.classNow(), t.endStep())
 	}
 }
 
@@ -193,11 +213,12 @@ const stepChores = 32
 // Each step joins the back of the queue, or a long page would hold up its whole class.
 func Chore(ctx context.Context, n int) {
 	if t := taskOf(ctx); t != nil && n%stepChores == 0 {
-		_ = t.cores.take(ctx, &task{class: t.classNow(), began: time.Now(), hurried: t.hurried}, nil) // The chores go on if ctx ends.
+		_ = t.cores.take(ctx, &task{class: t.classNow(), began: time.Now(), hurried: t.hurried}, nil, 0) // The chores go on if ctx ends.
 	}
 }
 
 func hold(ctx context.Context, s *semaphore.Weighted, n int64) (release func(), err error) {
+	defer taskOf(ctx).idledSince(time.Now())
 	if err := s.Acquire(ctx, n); err != nil {
 		return nil, err
 	}
@@ -218,6 +239,14 @@ type State struct {
 
 // State is as of a moment ago.
 func (s *Scheduler) State() State { return s.cores.state() }
+
+// Yielding is how many cores the classes have just had beyond their floors. More live work would get those.
+func (s *Scheduler) Yielding() float64 {
+	if s == nil {
+		return 0
+	}
+	return s.cores.yielding()
+}
 
 type pause struct {
 	why string

@@ -24,6 +24,7 @@ type node struct {
 	running sync.WaitGroup
 
 	live, working atomic.Int64 // goroutines
+	overrun       atomic.Int64 // of each step
 	wait, age     atomic.Int64 // for a core, and of the stream
 }
 
@@ -56,7 +57,7 @@ func (n *node) work(ctx context.Context, steps int, done *atomic.Int64) {
 	n.working.Add(1)
 	defer n.working.Add(-1)
 	for ; steps > 0 && Step(ctx) == nil; steps-- {
-		time.Sleep(stepTime)
+		time.Sleep(stepTime + time.Duration(n.overrun.Load()))
 		done.Add(1)
 	}
 }
@@ -76,7 +77,7 @@ func (n *node) flood(of ...Class) map[Class]float64 {
 	running.Wait()
 	got := map[Class]float64{}
 	for _, c := range of {
-		got[c] = float64(steps[c].Load()) / 1000
+		got[c] = float64(steps[c].Load()) * (stepTime + time.Duration(n.overrun.Load())).Seconds()
 	}
 	return got
 }
@@ -84,13 +85,61 @@ func (n *node) flood(of ...Class) map[Class]float64 {
 func TestEachClassGetsItsFloorAndNoMoreWhileLiveWorkHasAllCores(t *testing.T) {
 	onNode(t, true, func(n *node) {
 		n.live.Store(100)
-		for c, cores := range n.flood(Read, Repair, Rebuild, Merge, Keys, Load, List, Upkeep) {
+		all, sum := []Class{Read, Repair, Rebuild, Merge, Keys, Load, List, Upkeep}, 0.0
+		n.flood(all...) // They have saved some up.
+		for c, cores := range n.flood(all...) {
 			require.InEpsilon(n.t, shares[c].floor*testCores, cores, 0.05, c)
+			sum += cores
 		}
+		require.InEpsilon(n.t, testCores/4, sum, 0.05)
+		require.InDelta(n.t, 0, n.Yielding(), 0.05)
 		require.False(n.t, n.State().Overloaded, "nothing waits")
 		n.running.Go(func() { n.flood(Load) })
 		time.Sleep(time.Second / 2)
 		require.Equal(n.t, "the cores are busy", n.Paused())
+	})
+}
+
+func TestLongStepsGetNoMoreOfTheCoresThanShortOnes(t *testing.T) {
+	onNode(t, true, func(n *node) {
+		n.live.Store(100)
+		n.overrun.Store(int64(2 * stepTime))
+		n.flood(Merge)
+		require.InEpsilon(n.t, shares[Merge].floor*testCores, n.flood(Merge)[Merge], 0.1)
+	})
+}
+
+// trickle is a download that is slow to send each byte.
+type trickle struct{}
+
+func (trickle) Read([]byte) (int, error) {
+	time.Sleep(longestStep)
+	return 1, nil
+}
+
+func TestAWaitForAHostCostsNothing(t *testing.T) {
+	onNode(t, true, func(n *node) {
+		n.live.Store(100)
+		began := time.Now()
+		require.NoError(n.t, n.Run(n.ctx, Upkeep, func(ctx context.Context) error {
+			_, err := io.CopyN(io.Discard, Download(ctx, trickle{}), 100)
+			return err
+		}))
+		require.Equal(n.t, 100*longestStep, time.Since(began))
+	})
+}
+
+func TestANodeThatOnlyAppliesCommitsLeavesThemRoom(t *testing.T) {
+	onNode(t, false, func(n *node) {
+		n.running.Go(func() {
+			for ; n.ctx.Err() == nil; time.Sleep(quietAfter / 2) {
+				n.Applied()
+			}
+		})
+		n.flood(Merge)
+		n.live.Store(4)
+		require.InDelta(n.t, testCores-4-1, n.flood(Merge)[Merge], 0.3)
+		require.InDelta(n.t, testCores-4-1-shares[Merge].floor*testCores, n.Yielding(), 0.5)
 	})
 }
 
@@ -155,7 +204,7 @@ func TestOlderWorkEndsFirstButAHugeRepoHoldsNobodyUp(t *testing.T) {
 		for i := range cap(ended) {
 			require.InDelta(n.t, i, <-ended, 1)
 		}
-		require.Less(n.t, time.Since(began), time.Second)
+		require.Less(n.t, time.Since(began), n.cores.floorTime(Load, 2*10*stepTime*time.Duration(cap(ended))), "they get half of the floor")
 	})
 }
 
