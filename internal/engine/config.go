@@ -56,6 +56,7 @@ func (c *Config) env() (_ *shard.Env, err error) {
 		TempDir: filepath.Join(c.Dir, tempDirName), Logger: c.Logger, Apps: c.Apps,
 		Limits: c.logLimits(), Chosen: c.Chosen, Signal: c.Signal, WholeNetwork: c.WholeNetwork, Collections: filter, Sched: sched.New(),
 	}
+	env.Pool.Sched = env.Sched
 	if c.SeedFrom != "" {
 		if env.Seed, err = hosts.Name(c.SeedFrom); err != nil {
 			return nil, fmt.Errorf("the seed's URL: %w", err)

@@ -83,7 +83,7 @@ func registerBatch[T, A any](q *Service, name string, kind batchKind[T, A]) batc
 			if answer, err = kind.within(a.Share, answer, err); err != nil && !isItemError(err) {
 				return rpc.Outcome[A]{}, err
 			}
-			return rpc.OutcomeOf(q.cluster.Calls(), answer, err), errors.Join(room.use(kind.bytes(answer)), room.pass())
+			return rpc.OutcomeOf(q.cluster.Calls(), answer, err), room.use(kind.bytes(answer))
 		})
 	})}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/cluster/rpc"
@@ -145,6 +146,8 @@ type steppingWriter struct {
 }
 
 func (s steppingWriter) Write(b []byte) (int, error) {
+	began := time.Now()
 	n, err := s.w.Write(b)
+	sched.Idled(s.ctx, began)
 	return n, cmp.Or(err, sched.Step(s.ctx))
 }

@@ -33,7 +33,7 @@ func TestPassesShareTheWorkOfColdShards(t *testing.T) {
 
 func TestALongWalkLetsAShortReadGoFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := &Service{turns: &turns{size: 1, crowded: func() bool { return false }, coresInUse: func() int { return 2 }}}
+		q := &Service{turns: &turns{size: 1, coresInUse: func() int { return 2 }}}
 		p := &pass{q: q, ctx: t.Context()}
 		require.True(t, p.awaitTurn(false, nil))
 		var waited time.Duration

@@ -14,7 +14,7 @@ import (
 
 func TestManyListsLetAShortReadGoFirstAndThenHurry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := &Service{turns: &turns{size: 1, crowded: func() bool { return false }, coresInUse: func() int { return 2 }}}
+		q := &Service{turns: &turns{size: 1, coresInUse: func() int { return 2 }}}
 		p := &pass{q: q, ctx: t.Context(), began: time.Now()}
 		require.True(t, p.awaitTurn(false, nil))
 		var waited time.Duration

@@ -80,7 +80,7 @@ type calls struct {
 
 // New must be called before the cluster starts.
 func New(cfg Config) *Service {
-	q := &Service{cfg: cfg, cluster: cfg.Views.cluster, scrub: cfg.Views.scrub, views: cfg.Views, turns: newTurns(cfg.Sched.Crowded)}
+	q := &Service{cfg: cfg, cluster: cfg.Views.cluster, scrub: cfg.Views.scrub, views: cfg.Views, turns: newTurns()}
 	q.cluster.Calls().KeepErrors(ErrUnknownRepo, ErrInactive, ErrNotLoaded, ErrPartial, ErrIncomplete, ErrNotKept, ErrNotFetched, ErrLoading, ErrLogGone, memory.ErrBusy, memory.ErrTooLarge, store.ErrCorrupt)
 	reach := OnReplica(q.views, "reach", func(store.View, none) (none, error) { return none{}, nil })
 	q.gate = &gate{led: q.cluster.Led, places: int64(files.Clients / 4), reach: func(ctx context.Context, s int) error {

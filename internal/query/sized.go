@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -39,13 +38,18 @@ func (r *room) use(n int) error {
 	if r.used += n + entryBytes; r.used > r.size {
 		return errNoRoom
 	}
-	return r.ctx.Err()
+	return r.pass()
 }
 
-// pass counts a row that gives no entry. A group may pass over very many, so it lets more urgent work have the core.
+// stepRows take under a millisecond, even if each needs a seek.
+const stepRows = 16
+
+// pass counts a row. A group may have very many, so it lets more urgent work have the core.
 func (r *room) pass() error {
-	r.passed++
-	return cmp.Or(r.ctx.Err(), sched.StepAt(r.ctx, r.passed))
+	if r.passed++; r.passed%stepRows == 0 {
+		return sched.Step(r.ctx)
+	}
+	return r.ctx.Err()
 }
 
 type sizedRequest[Req any] struct {

@@ -21,9 +21,7 @@ const (
 // turns lets a few reads at a time use the cores. The others sleep in order of arrival, and not in the scheduler's
 // queues, where commits would wait behind them and all would end together, too late for their clients.
 type turns struct {
-	// There are size turns, or a third as many while the cores are crowded, since a read within one shard takes no steps.
 	size       int
-	crowded    func() bool
 	coresInUse func() int
 
 	mu      sync.Mutex
@@ -44,9 +42,9 @@ type waiter struct {
 	dealt   chan error
 }
 
-func newTurns(crowded func() bool) *turns {
+func newTurns() *turns {
 	cores := runtime.GOMAXPROCS(0)
-	return &turns{size: max(1, cores*3/4), crowded: crowded, coresInUse: coresInUse}
+	return &turns{size: max(1, cores*3/4), coresInUse: coresInUse}
 }
 
 // coresInUse counts the goroutines, beside the caller, that have a core or want one.
@@ -57,9 +55,6 @@ func coresInUse() int {
 }
 
 func (t *turns) limitLocked() int {
-	if narrow := max(1, t.size/3); t.held >= narrow && t.crowded() {
-		return narrow
-	}
 	return min(t.size+t.extra+t.overdue, mostWidening*t.size)
 }
 

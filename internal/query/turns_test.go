@@ -25,7 +25,7 @@ type crowd struct {
 }
 
 func newCrowd(t *testing.T) *crowd {
-	return &crowd{t: t, turns: &turns{size: 2, crowded: func() bool { return false }, coresInUse: func() int { return 2 }}}
+	return &crowd{t: t, turns: &turns{size: 2, coresInUse: func() int { return 2 }}}
 }
 
 func (c *crowd) read(ctx context.Context, lasts time.Duration) error {
@@ -84,7 +84,7 @@ func TestABurstIsServedAndALastingOverloadIsShed(t *testing.T) {
 	})
 }
 
-func TestReadsYieldToLateCommitsButNotToTheDiskOrALongRead(t *testing.T) {
+func TestReadsWaitNeitherForAnothersDiskNorForALongRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		timed := func(c *crowd) time.Duration {
 			c.arrive(leastWaiting, 0)
@@ -92,10 +92,6 @@ func TestReadsYieldToLateCommitsButNotToTheDiskOrALongRead(t *testing.T) {
 			return c.slowest
 		}
 		require.InDelta(t, leastWaiting*time.Millisecond, timed(newCrowd(t)), float64(time.Millisecond)) // The last request may be alone.
-
-		late := newCrowd(t)
-		late.crowded, late.coresInUse = func() bool { return true }, func() int { return 0 }
-		require.Equal(t, 2*leastWaiting*time.Millisecond, timed(late))
 
 		waitsForTheDisk := newCrowd(t)
 		waitsForTheDisk.coresInUse = func() int { return 0 }

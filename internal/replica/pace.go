@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -30,6 +31,7 @@ func (p sendRate) waiter(ctx context.Context) func(n int) error {
 		} else if p.heedsStrain && h.strained() {
 			n *= max(4, h.cfg.SnapshotBytes/strainedBytes)
 		}
+		defer sched.Idled(ctx, time.Now())
 		for ; n > 0; n -= p.limiter.Burst() {
 			if err := p.limiter.WaitN(ctx, min(n, p.limiter.Burst())); err != nil {
 				return err

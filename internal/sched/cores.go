@@ -7,6 +7,7 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,10 +23,9 @@ const (
 	stepRank = 8 * stepTime
 	// period is how often the limit is steered.
 	period = 100 * time.Millisecond
-	// targetLatency is the most that 99 goroutines in 100 should wait for a core. A commit waits about ten times on its way.
-	targetLatency = 2 * time.Millisecond
-	// A wait of crowdedLatency is one behind several goroutines that take no steps. That verdict holds for crowdedLasts.
-	crowdedLatency, crowdedLasts = 20 * time.Millisecond, time.Second
+	// targetLatency is the most that 99 goroutines in 100 should wait for a core. Bursts of work that takes no steps make
+	// them wait for half of that even while most cores are idle, and a lower limit would not help them.
+	targetLatency = 20 * time.Millisecond
 )
 
 // cores deals out steps while fewer goroutines are busy than a limit. It asks the runtime how many are, so work that
@@ -34,25 +34,30 @@ const (
 // The limit follows the time that goroutines wait for a core. That makes up for what the count misses:
 // calls into C and the kernel, and other programs on the same cores.
 type cores struct {
-	count   float64
 	probe   probe
 	flowing func(time.Time) bool
 
-	mu      sync.Mutex
-	queues  [classes]queue
-	waiting int // in those
-	siding  siding
-	joined  uint64
-	clock   float64 // the turn of the class that had the last step
-	timer   *time.Timer
-	wakeAt  time.Time // zero unless that is set
-	dealtAt time.Time
-	idleAt  time.Time // when a core was last idle, or nobody wanted one
+	sawLate atomic.Bool // a commit has waited long for the pool, since the limit was steered
 
+	mu       sync.Mutex
+	queues   [classes]queue
+	waiting  int // in those
+	siding   siding
+	joined   uint64
+	clock    float64 // the turn of the class that had the last step
+	timer    *time.Timer
+	wakeAt   time.Time // zero unless that is set
+	dealtAt  time.Time
+	unserved bool      // some were left waiting then
+	idleAt   time.Time // when a core was last idle, or nobody wanted one
+
+	count     float64
 	limit     float64
 	latency   time.Duration
+	late      bool // one did in the period before
 	steeredAt time.Time
-	crowdedAt time.Time
+	queued    time.Duration // since then, with work waiting for a core
+	waited    float64       // that time's recent share
 }
 
 type queue struct {
@@ -103,8 +108,9 @@ func (q *waiters) Pop() any {
 	return w
 }
 
-func newCores(count int, p probe, flowing func(time.Time) bool) *cores {
-	return &cores{count: float64(count), probe: p, flowing: flowing, limit: max(1, float64(count)*3/4), steeredAt: time.Now()}
+func newCores(p probe, flowing func(time.Time) bool) *cores {
+	count := float64(p.cores())
+	return &cores{count: count, probe: p, flowing: flowing, limit: max(1, count*3/4), steeredAt: time.Now()}
 }
 
 // take pays what is owed for the last step, and waits for another.
@@ -174,7 +180,13 @@ func (c *cores) give(class Class, owes time.Duration) {
 	}
 }
 
-func (c *cores) floor(class Class) float64 { return shares[class].floor * c.count }
+// floor is in cores.
+func (c *cores) floor(class Class) float64 {
+	if class == Read && !c.late {
+		return timelyReads * c.count
+	}
+	return shares[class].floor * c.count
+}
 
 // floorTime is how long a class's floor takes to earn some work.
 func (c *cores) floorTime(class Class, work time.Duration) time.Duration {
@@ -191,6 +203,9 @@ func (c *cores) chargeLocked(class Class, work time.Duration) {
 // dealLocked gives out the steps that floors owe, and then the idle cores. Its caller's own core counts as idle.
 func (c *cores) dealLocked() {
 	now := time.Now()
+	if c.unserved {
+		c.queued += now.Sub(c.dealtAt)
+	}
 	c.steerLocked(now)
 	c.siding.look(now, c.queueLocked)
 	busy := float64(c.probe.busy())
@@ -222,7 +237,7 @@ func (c *cores) dealLocked() {
 		close(w.dealt)
 		busy++
 	}
-	if c.waiting > 0 {
+	if c.unserved = c.waiting > 0; c.unserved {
 		c.wakeLocked(now, stepTime/2) // Nothing tells of a core that other work has left.
 	} else if c.siding.waiters.Len() > 0 {
 		c.wakeLocked(now, lookEvery)
@@ -264,8 +279,9 @@ func (c *cores) nextLocked(now time.Time, busy float64) (next Class, owed bool) 
 func (c *cores) limitLocked(class Class, now time.Time) float64 {
 	if !c.flowing(now) {
 		return 2 * c.count // No core is ever idle, and still Raft has only a short queue.
-	} else if class == Read {
-		return max(c.limit, c.count-1) // They would be refused for a latency that their requests cause, answered or not.
+	} else if class == Read || class == Merge && !c.late {
+		// Reads would be refused for a latency that their requests cause, answered or not. And all loads wait for a slow node's merges.
+		return max(c.limit, c.count-1)
 	}
 	return c.limit
 }
@@ -275,19 +291,19 @@ func (c *cores) steerLocked(now time.Time) {
 	if elapsed < period {
 		return
 	}
-	for class := range c.queues {
-		q := &c.queues[class]
-		q.used += (float64(q.spent)/float64(elapsed) - q.used) * min(1, float64(elapsed)/float64(4*period))
-		q.spent = 0
+	follow := func(mean *float64, sum *time.Duration) {
+		*mean += (float64(*sum)/float64(elapsed) - *mean) * min(1, float64(elapsed)/float64(4*period))
+		*sum = 0
 	}
-	c.steeredAt = now
+	for class := range c.queues {
+		follow(&c.queues[class].used, &c.queues[class].spent)
+	}
+	follow(&c.waited, &c.queued)
+	c.steeredAt, c.late = now, c.sawLate.Swap(false)
 	if c.latency = c.probe.latency(); c.latency > targetLatency {
 		c.limit *= 0.9
 	} else {
 		c.limit += c.count / 16
-	}
-	if c.latency > crowdedLatency {
-		c.crowdedAt = now
 	}
 	// The network is polled at once only while a core is idle.
 	c.limit = max(min(c.limit, c.count-1), c.count/4, 1)
@@ -315,19 +331,14 @@ func (c *cores) yielding() (cores float64) {
 	defer c.mu.Unlock()
 	c.steerLocked(time.Now())
 	for class := range classes {
-		cores += max(0, c.queues[class].used-c.floor(class))
+		cores += max(0, c.queues[class].used-shares[class].floor*c.count)
 	}
 	return min(cores, c.count)
 }
 
-// Crowded reports whether commits have just waited long for a core. Work that cannot take steps must then make do with fewer.
-func (s *Scheduler) Crowded() bool {
-	if s == nil {
-		return false
-	}
-	c, now := s.cores, time.Now()
+func (c *cores) waitingShare() float64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.steerLocked(now)
-	return c.flowing(now) && now.Sub(c.crowdedAt) < crowdedLasts
+	c.steerLocked(time.Now())
+	return min(c.waited, 1)
 }

@@ -195,7 +195,7 @@ func (b *bucket) pass(ctx context.Context, n int) error {
 		b.passed.Add(int64(n))
 		return nil
 	}
-	defer taskOf(ctx).idledSince(time.Now())
+	defer Idled(ctx, time.Now())
 	select {
 	case b.front <- struct{}{}:
 	case <-ctx.Done():
@@ -222,7 +222,7 @@ type download struct {
 func (d download) Read(b []byte) (int, error) {
 	began := time.Now()
 	n, err := d.body.Read(b[:min(len(b), linkBurst)])
-	if taskOf(d.ctx).idledSince(began); err != nil {
+	if Idled(d.ctx, began); err != nil {
 		return n, err
 	}
 	return n, Transfer(d.ctx, n)

@@ -30,6 +30,8 @@ const (
 	stuckSlices = 20
 	// A lane pays for a task's time, up to longestTask. A longer one has mostly waited.
 	longestTask = 100 * slice
+	// A commit is late once it has been on the node for lateAfter.
+	lateAfter = 100 * time.Millisecond
 	// While every core is at work, so many goroutines wait for one: the worker that resizing has displaced, and one more.
 	fewRunnable = 2
 )
@@ -40,6 +42,9 @@ const (
 // Tasks may wait for the disk. So while some are queued and no goroutine lacks a core, the pool grows, and once
 // several do it shrinks back. Callers bound how many tasks they have in hand. The zero value is ready, and an idle pool has no goroutine.
 type Pool struct {
+	// Sched, if set, is told when commits are late.
+	Sched *Scheduler
+
 	mu      sync.Mutex
 	queues  [lanes]tasks
 	queued  int
@@ -72,8 +77,7 @@ func (p *Pool) Go(lane Lane, since time.Time, run func(*Worker)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.workers == nil {
-		cores := runtime.GOMAXPROCS(0)
-		p.workers, p.size = map[*Worker]struct{}{}, cores-cores/8
+		p.workers, p.size = map[*Worker]struct{}{}, poolSize()
 	}
 	if len(p.queues[lane]) == 0 {
 		p.used[lane] = max(p.used[lane], p.turn) // An idle lane saves nothing up.
@@ -81,6 +85,12 @@ func (p *Pool) Go(lane Lane, since time.Time, run func(*Worker)) {
 	p.added, p.queued = p.added+1, p.queued+1
 	heap.Push(&p.queues[lane], &queuedTask{since, p.added, lane, run})
 	p.startLocked()
+}
+
+// poolSize changes with a container's quota.
+func poolSize() int {
+	cores := runtime.GOMAXPROCS(0)
+	return cores - cores/8
 }
 
 // Start is Go for a task that somebody waits for. A worker must step aside before it calls wait.
@@ -133,6 +143,9 @@ func (w *Worker) work(t *queuedTask) {
 	syncx.GrowStack()
 	began := time.Now()
 	for yielded := began; t != nil; {
+		if s := w.pool.Sched; s != nil && t.lane == Commits && !t.since.IsZero() && began.Sub(t.since) > lateAfter && !s.cores.sawLate.Load() {
+			s.cores.sawLate.Store(true)
+		}
 		t.run(w)
 		ended := time.Now()
 		took := ended.Sub(began)
@@ -194,7 +207,7 @@ func (p *Pool) resize() {
 	} else if p.queued == 0 || runnable > fewRunnable {
 		p.extra = max(0, p.extra-step)
 	}
-	p.ticking = false
+	p.size, p.ticking = poolSize(), false
 	p.startLocked()
 }
 

@@ -1,12 +1,15 @@
 package sched
 
 import (
+	"runtime"
 	"runtime/metrics"
 	"time"
 )
 
 // probe measures the cores. It has one caller at a time.
 type probe interface {
+	// cores changes with a container's quota.
+	cores() int
 	// busy counts the goroutines that have a core or want one, with the caller.
 	busy() int
 	// latency is what 99 goroutines in 100 have waited for a core at most, since the last call.
@@ -24,6 +27,8 @@ func newGoRuntime() *goRuntime {
 		waits:  []metrics.Sample{{Name: "/sched/latencies:seconds"}},
 	}
 }
+
+func (r *goRuntime) cores() int { return runtime.GOMAXPROCS(0) }
 
 func (r *goRuntime) busy() int {
 	metrics.Read(r.counts)

@@ -14,7 +14,6 @@ package sched
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +48,10 @@ var shares = [classes]struct{ weight, floor float64 }{
 	Keys: {16, 3.0 / 256}, Load: {4, 3.0 / 256}, List: {1, 1.0 / 256}, Upkeep: {1, 1.0 / 256},
 }
 
+// Requests keep the cores busy by themselves, answered or refused, so a flood would starve the reads that have been
+// admitted. Unless commits are late, their floor is therefore timelyReads.
+const timelyReads = 1.0 / 2
+
 // Scheduler admits one node's work.
 type Scheduler struct {
 	cores  *cores
@@ -62,11 +65,11 @@ type Scheduler struct {
 }
 
 // New returns a scheduler for this process's cores.
-func New() *Scheduler { return newScheduler(runtime.GOMAXPROCS(0), newGoRuntime()) }
+func New() *Scheduler { return newScheduler(newGoRuntime()) }
 
-func newScheduler(count int, p probe) *Scheduler {
-	s := &Scheduler{link: newLink(), places: newPlaces(count)}
-	s.cores = newCores(count, p, s.link.flowing)
+func newScheduler(p probe) *Scheduler {
+	s := &Scheduler{link: newLink(), places: newPlaces(p.cores())}
+	s.cores = newCores(p, s.link.flowing)
 	s.disk.size, s.log.size = s.diskRoom, s.window
 	return s
 }
@@ -122,6 +125,7 @@ func (t *task) classNow() Class {
 
 // await calls wait with the task's class, and again if that changes meanwhile.
 func (t *task) await(ctx context.Context, wait func(context.Context, Class) error) error {
+	defer Idled(ctx, time.Now())
 	if c := t.classNow(); c > Repair {
 		patient, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -149,7 +153,7 @@ func Do(ctx context.Context, work func() error) error {
 }
 
 // Step waits until the work may use a core for another millisecond. Calls within that time cost next to nothing.
-// Its class pays for the time until the next Step or [Done], so call that before a wait which is not this package's.
+// Its class pays for the time until the next Step or [Done], so tell [Idled] of a wait which is not this package's.
 // With a context that is not from For, it only reports whether that has ended.
 func Step(ctx context.Context) error {
 	if t := taskOf(ctx); t != nil {
@@ -181,9 +185,9 @@ func (t *task) endStep() time.Duration {
 	return min(max(took, 0), longestStep) - stepTime
 }
 
-// idledSince leaves a wait out of the price of a step.
-func (t *task) idledSince(began time.Time) {
-	if t != nil {
+// Idled leaves a wait, which began at a time and has just ended, out of the price of a step.
+func Idled(ctx context.Context, began time.Time) {
+	if t := taskOf(ctx); t != nil {
 		t.idled.Add(int64(time.Since(began)))
 	}
 }
@@ -218,7 +222,6 @@ func Chore(ctx context.Context, n int) {
 }
 
 func hold(ctx context.Context, s *semaphore.Weighted, n int64) (release func(), err error) {
-	defer taskOf(ctx).idledSince(time.Now())
 	if err := s.Acquire(ctx, n); err != nil {
 		return nil, err
 	}
@@ -246,6 +249,14 @@ func (s *Scheduler) Yielding() float64 {
 		return 0
 	}
 	return s.cores.yielding()
+}
+
+// Waiting is the share of the last moments in which some class has waited for a core.
+func (s *Scheduler) Waiting() float64 {
+	if s == nil {
+		return 0
+	}
+	return s.cores.waitingShare()
 }
 
 type pause struct {

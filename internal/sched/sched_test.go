@@ -25,21 +25,24 @@ type node struct {
 
 	live, working atomic.Int64 // goroutines
 	overrun       atomic.Int64 // of each step
+	lost          atomic.Int64 // cores
 	wait, age     atomic.Int64 // for a core, and of the stream
 }
+
+func (n *node) cores() int { return testCores - int(n.lost.Load()) }
 
 func (n *node) latency() time.Duration { return time.Duration(n.wait.Load()) }
 
 // busy runs under the lock of cores. As in the runtime, work is busy from the moment that it is dealt a step.
 func (n *node) busy() int {
-	return 1 + int(n.live.Load()+n.working.Load()-int64(n.cores.waiting))
+	return 1 + int(n.live.Load()+n.working.Load()-int64(n.Scheduler.cores.waiting))
 }
 
 func onNode(t *testing.T, flowing bool, test func(*node)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		n := &node{t: t, ctx: ctx}
-		n.Scheduler = newScheduler(testCores, n)
+		n.Scheduler = newScheduler(n)
 		defer n.running.Wait()
 		defer cancel()
 		n.running.Go(func() {
@@ -85,8 +88,17 @@ func (n *node) flood(of ...Class) map[Class]float64 {
 func TestEachClassGetsItsFloorAndNoMoreWhileLiveWorkHasAllCores(t *testing.T) {
 	onNode(t, true, func(n *node) {
 		n.live.Store(100)
+		n.flood(Read)
+		require.InEpsilon(n.t, timelyReads*testCores, n.flood(Read)[Read], 0.05)
+		n.running.Go(func() {
+			pool := Pool{Sched: n.Scheduler}
+			for ; n.ctx.Err() == nil; time.Sleep(period / 2) {
+				pool.Start(Commits, time.Now().Add(-time.Second), func() {})()
+			}
+		})
 		all, sum := []Class{Read, Repair, Rebuild, Merge, Keys, Load, List, Upkeep}, 0.0
 		n.flood(all...) // They have saved some up.
+		n.flood(all...)
 		for c, cores := range n.flood(all...) {
 			require.InEpsilon(n.t, shares[c].floor*testCores, cores, 0.05, c)
 			sum += cores
@@ -169,12 +181,24 @@ func TestALongWaitForCoresNeverComesToCountAsUsual(t *testing.T) {
 		}
 		time.Sleep(5 * time.Minute)
 		require.InDelta(n.t, testCores/4, n.flood(Load)[Load], 0.2)
+		require.InDelta(n.t, testCores-1, n.flood(Merge)[Merge], 0.3)
+		n.flood(Read) // It has saved some up.
 		require.InDelta(n.t, testCores-1, n.flood(Read)[Read], 0.3)
-		require.True(n.t, n.Crowded())
 		n.wait.Store(0)
 		n.flood(Load)
 		require.InDelta(n.t, testCores-1, n.flood(Load)[Load], 0.3)
-		require.False(n.t, n.Crowded())
+	})
+}
+
+func TestWaitsThatBurstsCauseLeaveNoCoreIdle(t *testing.T) {
+	onNode(t, true, func(n *node) {
+		n.wait.Store(int64(7 * time.Millisecond))
+		n.live.Store(3)
+		n.flood(Load)
+		require.InDelta(n.t, testCores-3-1, n.flood(Load)[Load], 0.3)
+		require.InDelta(n.t, 1, n.Waiting(), 0.05)
+		time.Sleep(time.Second)
+		require.InDelta(n.t, 0, n.Waiting(), 0.05)
 	})
 }
 
@@ -204,7 +228,7 @@ func TestOlderWorkEndsFirstButAHugeRepoHoldsNobodyUp(t *testing.T) {
 		for i := range cap(ended) {
 			require.InDelta(n.t, i, <-ended, 1)
 		}
-		require.Less(n.t, time.Since(began), n.cores.floorTime(Load, 2*10*stepTime*time.Duration(cap(ended))), "they get half of the floor")
+		require.Less(n.t, time.Since(began), n.Scheduler.cores.floorTime(Load, 2*10*stepTime*time.Duration(cap(ended))), "they get half of the floor")
 	})
 }
 
