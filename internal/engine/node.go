@@ -266,7 +266,9 @@ func (n *Node) wire() {
 	member.OnLoneCopy, member.LastLed = n.noteLoneCopy, n.lastLed
 	n.moments = layers.NewMoments(n.db, n.index, memory.Share(256<<20, 32))
 	member.Watcher = watchers{n.moments, &n.recent}
+	followed := followedStreams{node: n, seen: map[uint16]streamedTo{}}
 	member.OnWrite = func(s uint16, batch []byte) {
+		followed.wrote(s, batch)
 		n.identitiesOf(int(s)).Wrote(store.Shard(s), batch)
 		if cfg.OnWrite != nil {
 			cfg.OnWrite(s, batch)

@@ -299,7 +299,7 @@ func (c *cores) steerLocked(now time.Time) {
 		follow(&c.queues[class].used, &c.queues[class].spent)
 	}
 	follow(&c.waited, &c.queued)
-	c.steeredAt, c.late = now, c.sawLate.Swap(false)
+	c.steeredAt, c.count, c.late = now, float64(c.probe.cores()), c.sawLate.Swap(false)
 	if c.latency = c.probe.latency(); c.latency > targetLatency {
 		c.limit *= 0.9
 	} else {

@@ -15,7 +15,7 @@ const (
 // window is the size of the log's budget. That bounds what stands in front of a live commit in the log, on the links between nodes, and
 // at each replica's store. Flushes, compactions and merges follow from those writes, so it also holds loads to what the disk can take.
 func (s *Scheduler) window() int64 {
-	size := max(4, int64(s.cores.count)) * int64(coreWindow)
+	size := int64(max(4, s.cores.probe.cores())) * int64(coreWindow)
 	if s.link.flowing(time.Now()) {
 		size /= liveDivisor
 	}

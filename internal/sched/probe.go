@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// probe measures the cores. It has one caller at a time.
+// probe measures the cores. Only cores may have several callers at a time.
 type probe interface {
 	// cores changes with a container's quota.
 	cores() int

@@ -202,6 +202,13 @@ func TestWaitsThatBurstsCauseLeaveNoCoreIdle(t *testing.T) {
 	})
 }
 
+func TestTheLimitFollowsAQuotaThatChanges(t *testing.T) {
+	onNode(t, true, func(n *node) {
+		n.lost.Store(testCores / 2)
+		require.InDelta(n.t, testCores/2-1, n.flood(Load)[Load], 0.3)
+	})
+}
+
 func TestShortReadsPayOnlyForTheirTime(t *testing.T) {
 	onNode(t, true, func(n *node) {
 		n.live.Store(100)
