@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // forkAt is a date in microseconds, as in a real recovery.
@@ -67,19 +68,64 @@ func TestAForkThatHasDeletedTheCopyIsFinishedAfterAPowerCut(t *testing.T) {
 	require.Error(t, err)
 }
 
-func TestAGroupThatMeetsAForkOfItselfDoesNotCrash(t *testing.T) {
-	t.Parallel()
-	m, _, _ := lastCopy(t)
-	net, rest := m.net, others(m.net.all(), m)
+// forkAndOldGroup returns them while they are still cut off from each other.
+func forkAndOldGroup(t *testing.T) (m *machine, rest []*machine) {
+	m, _, _ = lastCopy(t)
 	require.NoError(t, m.up().Fork(t.Context(), 0, forkAt))
-	net.set(0, "forked", nil, m)
-	net.heal()
-	net.eventually("the old group leads in a later term", func() bool {
+	m.net.set(0, "forked", nil, m)
+	return m, others(m.net.all(), m)
+}
+
+// follow has the fork answer the old group's leader. It may not campaign meanwhile, or both could win one term.
+func follow(m *machine, rest []*machine) {
+	m.up().SetCanLead(false)
+	m.net.heal()
+	m.net.eventually("the old group leads in a later term", func() bool {
 		return slices.ContainsFunc(rest, func(old *machine) bool {
 			return old.status(0).Leading && old.status(0).Term > forkAt && m.status(0).Leader == old.up().ID()
 		})
 	})
 	m.up().wait(10)
+}
+
+func TestAGroupThatMeetsAForkOfItselfDoesNotCrash(t *testing.T) {
+	t.Parallel()
+	m, rest := forkAndOldGroup(t)
+	follow(m, rest)
+	m.net.set(0, "k", []byte("later"), rest...)
+	rest[0].shows(0, "k", "later")
+}
+
+func (m *machine) campaignIn(term uint64) {
+	g, err := m.up().find(0)
+	require.NoError(m.net.t, err)
+	g.call(func() {
+		g.step(local(pb.MsgHeartbeatResp, term-1))
+		g.step(local(pb.MsgTimeoutNow, 0))
+	})
+	m.net.eventually("it has come to that term", func() bool { return m.status(0).Term >= term })
+}
+
+func TestAGroupAndItsForkThatLeadInOneTermDoNotMix(t *testing.T) {
+	t.Parallel()
+	m, rest := forkAndOldGroup(t)
+	net := m.net
+	follow(m, rest)
+	net.isolate(m)
+	m.up().SetCanLead(true)
+	net.eventually("both lead in one term", func() bool {
+		net.leader(0, m)
+		old, _ := net.leader(0, rest...)
+		forked, unforked := m.status(0).Term, old.status(0).Term
+		if forked != unforked {
+			m.campaignIn(max(forked, unforked) + 2)
+			old.campaignIn(max(forked, unforked) + 2)
+		}
+		return forked == unforked
+	})
+	net.heal()
+	m.up().wait(3 * idleTicks)
 	net.set(0, "k", []byte("later"), rest...)
 	rest[0].shows(0, "k", "later")
+	m.shows(0, "k", "own")
 }
