@@ -296,3 +296,17 @@ func TestATimeAmongTheNotesOfAListWithoutTitlesDatesNoOrder(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, want, got)
 }
+
+func TestATimeThatMayBeANoteOrAnOrdersIsRefusedUnlessTheListIsAnExport(t *testing.T) {
+	for _, at := range []string{"2026-12-01T09:30:00.000Z", "2026-12-01 09:30:00.123456+00:00", "2026-12-01T09:30:00.123456Z"} {
+		row := "erased,did:web:a.test," + at + "\n"
+		_, err := readExclusions(listFile(t, "blocked,did:web:b.test\n"+row))
+		require.ErrorContains(t, err, "line 2: its time may be a note")
+		noted, err := readExclusions(listFile(t, "status,name,note\n"+row))
+		require.NoError(t, err)
+		require.Equal(t, []string{"did:web:a.test"}, noted.Erased)
+		sorted, err := readExclusions(listFile(t, row+exportedTitle))
+		require.NoError(t, err)
+		require.Len(t, sorted.Orders, 1)
+	}
+}

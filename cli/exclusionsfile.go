@@ -25,12 +25,19 @@ func readExclusions(path string) (orders.List, error) {
 		return orders.List{}, fmt.Errorf("%s is empty, as after an export that failed; a list of nothing has the line %s", path, exclusionsTitle)
 	}
 	f := exclusionsFile{columns: columns{status: 0, name: 1, place: -1, count: 2}, buffer: bufio.NewReader(nil)}
+	firstGuess := 0
 	for number, rest := 1, lineEnds.Replace(text); rest != ""; {
 		size, err := f.readRow(rest)
 		if err != nil {
 			return orders.List{}, fmt.Errorf("%s line %d: %w; a line is like erased,did:plc:..., and a comment starts with #", path, number, err)
 		}
+		if f.guessed && firstGuess == 0 {
+			firstGuess = number
+		}
 		number, rest = number+strings.Count(rest[:size], "\n"), rest[size:]
+	}
+	if f.guessed && !f.exported {
+		return orders.List{}, fmt.Errorf("%s line %d: its time may be a note, or date the order; put the titles status,name,note or %s above it", path, firstGuess, exportedTitle)
 	}
 	return f.all, nil
 }
@@ -39,6 +46,9 @@ type exclusionsFile struct {
 	columns
 	all    orders.List
 	buffer *bufio.Reader
+
+	guessed  bool // a time with no title above it was taken for an order's
+	exported bool // some row is one that only an export has
 }
 
 // columns is what the latest row of titles has said.
@@ -69,6 +79,7 @@ func (f *exclusionsFile) readRow(text string) (size int, err error) {
 	case err != nil:
 		return 0, err
 	case f.admission(cells).Admits():
+		f.exported = true
 		return size, f.add(f.admission(cells), cellAt(cells, f.name), cellAt(cells, f.placeColumn()))
 	case looksLikeAdmission(line):
 		return 0, errors.New("this line lets somebody in, and lacks its time or the title " + placeTitle + " above that; mend it, or make it a comment with a space after the #")
@@ -121,7 +132,7 @@ func isTime(cell string) bool {
 
 func (f *exclusionsFile) takeRow(cells []string, comma rune) error {
 	if titles := columnsOf(cells, comma); titles.status >= 0 && titles.name >= 0 {
-		f.columns = titles
+		f.columns, f.exported = titles, f.exported || titles.place >= 0
 		return nil
 	}
 	status, name := cellAt(cells, f.status), cellAt(cells, f.name)
@@ -136,10 +147,11 @@ func (f *exclusionsFile) takeRow(cells []string, comma rune) error {
 		return fmt.Errorf("%.40q is not erased, untracked or blocked, and this is no row of titles with status and name", status)
 	}
 	place := cellAt(cells, f.placeColumn())
-	// Without titles, only a time with a fraction, as an export writes it, dates an order. A note must not have it passed over.
+	// Without titles, only a time with a fraction, as an export writes it, can date an order. A note must not have it passed over.
 	if f.place < 0 && (!isTime(place) || !strings.Contains(place, ".")) {
 		place = "" // It is a note.
 	}
+	f.guessed = f.guessed || f.place < 0 && place != ""
 	return f.add(orders.Status(strings.ToLower(status)), name, place)
 }
 

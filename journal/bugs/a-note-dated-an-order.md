@@ -6,6 +6,10 @@
 
 **Cause.** Sorting an exported list moves its titles, so the third column was taken for the times whenever it had one.
 
-**Fix.** Without titles, only a time with a fraction of a second dates an order. Every export writes one. A note that has such a fraction is still taken for the order's time.
+**Fix.** Without titles, only a time with a fraction of a second dates an order. Every export writes one.
 
-**Test.** `cli.TestATimeAmongTheNotesOfAListWithoutTitlesDatesNoOrder`.
+A second tester wrote notes as JavaScript and Python do, with a fraction (last-1). No form tells those from an export's times, so the list as a whole decides. Such a time dates its order only if some row is an export's: its titles, or a lifting. Otherwise the list is refused, with the titles to add.
+
+**Cost.** Rows that were picked out of an export without its titles are refused too.
+
+**Tests.** `cli.TestATimeAmongTheNotesOfAListWithoutTitlesDatesNoOrder` and `TestATimeThatMayBeANoteOrAnOrdersIsRefusedUnlessTheListIsAnExport`.
