@@ -188,6 +188,7 @@ func (r *Repo) Decided(w World, c Claim, by Party) {
 		r.explain(refusedExport)
 	default:
 		r.confirmed(w, c, by)
+		r.askRelaysAgain(w)
 	}
 	if c.Active && r.Said == Deleted && r.Loaded() {
 		r.say(w, by, Deactivated) // A denial that the host contradicts purges nothing.

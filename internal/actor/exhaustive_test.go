@@ -195,7 +195,7 @@ func hostAnswers(s *accountWorld, c Claim) {
 	}
 	s.noted.neverHosted = s.noted.neverHosted && c.Status == Deleted
 	if s.noted.hostObjects = !c.Active; c.Active && s.noted.takedowns == [2]bool{} { // A takedown must hold although its relay is not heard.
-		s.NoRelayObjects()
+		s.NoRelayObjects(s.w)
 	}
 	s.Decided(s.w, c, ByHost)
 }

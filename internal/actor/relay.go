@@ -110,10 +110,12 @@ func (r *Repo) relayObjects(w World, c Claim, tries uint8, wasContradicted bool)
 	}
 }
 
+// pageAge is how old a row of a relay's list may be when it comes.
+const pageAge = time.Minute
+
 // DoubtsLifting reports whether a relay's answer or row may be from before its takedown, as a cache's or a replica's is.
 // If only a row told of the takedown, just after an event had shown the account, the row is the more likely to be old.
 func (s *State) DoubtsLifting(w World, relay string) bool {
-	const pageAge = time.Minute
 	justShown := s.ActivatedOn != 0 && w.Wall() < s.ActivatedOn.Add(pageAge)
 	return s.HeldBy(relay) && (recent(w, s.TakenDownAt) || s.TakenDownAt == 0 && (Claim{Status: s.Heard}).TakenDown() && !justShown)
 }
@@ -136,7 +138,26 @@ func (r *Repo) askAfterLag(w World) {
 }
 
 // NoRelayObjects says that every relay has just been asked, and that each whose takedown stood has answered.
-func (r *Repo) NoRelayObjects() { r.Takedowns = "" }
+//
+// If no event told of the takedown, and one has lately shown the account, the answers may still be from before it.
+// The account is then shown, but those relays stay on record, to be asked again.
+func (r *Repo) NoRelayObjects(w World) {
+	unsure := r.TakenDownAt == 0 && (r.Takedowns.stand() || r.Said == "") && w.Now < r.answersSettle(w)
+	r.Takedowns, r.TakenDownAt = r.Takedowns.edit(func(string, takedown) takedown { return lifted }), 0
+	if !unsure {
+		r.Takedowns = ""
+	}
+}
+
+// answersSettle is when a relay's answer can no longer be from before a row that was doubted.
+func (s *State) answersSettle(w World) Time { return (s.ActivatedOn + w.Ahead).Add(pageAge + maxLag) }
+
+// askRelaysAgain follows a check that has shown the account. Each wait is as long as all before it.
+func (r *Repo) askRelaysAgain(w World) {
+	if end := r.answersSettle(w); r.Takedowns != "" && !r.Check && w.Now < end {
+		r.Check, r.CheckAt = true, min(max(2*w.Now-r.ActivatedOn-w.Ahead, w.Now.Add(lagGrace)), end)
+	}
+}
 
 // HeldBy reports whether that takedown stands until the relay lifts it.
 func (s *State) HeldBy(relay string) bool { return s.Takedowns.of(relay).stands() }

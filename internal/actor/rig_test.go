@@ -356,7 +356,7 @@ func (g *rig) refresh() {
 func (g *rig) consult(c *Claim) {
 	c.Deleted = g.MayBeArriving() && g.truth.status == Deleted
 	if c.Active {
-		g.NoRelayObjects()
+		g.NoRelayObjects(g.w)
 	} else if c.Status == Deleted && g.Loaded() && (c.Deleted || g.DenialMatters(g.w)) {
 		g.refresh()
 	}

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -235,4 +236,46 @@ func relayWordStories() []story {
 			m.isRightAfter(time.Second)
 		}
 	}}}
+}
+
+func TestACachedAnswerUndoesAListedTakedownOnlyForAWhile(t *testing.T) {
+	playStories(t, "TestCachedAnswerChild", cachedAnswerStories())
+}
+
+func TestCachedAnswerChild(t *testing.T) { playStory(t, cachedAnswerStories()) }
+
+// cachedAnswerStories have a relay whose list is read only once after the takedown, as a large one is.
+func cachedAnswerStories() (all []story) {
+	for _, lag := range []time.Duration{20 * time.Second, 2 * time.Minute, 5 * time.Minute} {
+		for _, before := range []string{"deactivated", "takendown"} {
+			all = append(all, story{fmt.Sprint("it was ", before, ", and the cache lasts ", lag), func(m *mirror) {
+				p := m.people[0]
+				var cachedUntil time.Time
+				relay := m.serve(func(s *server, method string, r *http.Request) (int, any) {
+					if method == "getRepoStatus" && r.FormValue("did") == p.DID && time.Now().Before(cachedUntil) {
+						return http.StatusOK, row(p, "")
+					}
+					return m.asRelay(s, method, r)
+				})
+				m.with(func() { m.relays[0], relay.listsAll = relay, true })
+				m.follow(relay)
+				m.load()
+				m.with(func() { m.setStatus(p, before) })
+				time.Sleep(5 * time.Second)
+				m.with(func() {
+					p.SetRev(atp.RevAt(time.Now(), 0))
+					m.commit(p) // It dates the event.
+					m.setStatus(p, "")
+				})
+				time.Sleep(5 * time.Second)
+				m.inGap(func() { m.hold(relay, p, "takendown"); cachedUntil = time.Now().Add(lag) })
+				time.Sleep(15 * time.Second)
+				require.True(m.t, m.serves(p), "the row may be the older word")
+				m.with(func() { relay.fails["listRepos"] = http.StatusInternalServerError })
+				time.Sleep(min(2*lag, 6*time.Minute) - 5*time.Second)
+				m.neverServes(p, time.Minute)
+			}})
+		}
+	}
+	return all
 }

@@ -140,7 +140,7 @@ func (j *Job) verdict(state *actor.State, epoch uint64, claim actor.Claim, by ac
 		case r.Epoch != epoch:
 		case err == nil:
 			if cleared {
-				r.NoRelayObjects()
+				r.NoRelayObjects(w)
 			}
 			r.Decided(w, claim, by)
 		case errors.Is(err, errUnresolved):
