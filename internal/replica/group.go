@@ -391,7 +391,11 @@ func (g *group) write(m *pb.Message) {
 	g.writes++
 	g.writing++
 	g.written = g.hard
-	g.log.Append(g.hard, m.Entries, func() { g.finished(m) })
+	if done := func() { g.finished(m) }; g.leading() && len(g.members.Voters) > 1 {
+		g.log.AppendLed(g.hard, m.Entries, done)
+	} else {
+		g.log.Append(g.hard, m.Entries, done)
+	}
 }
 
 func (g *group) deliver(responses []*pb.Message) {

@@ -80,6 +80,7 @@ type write struct {
 	entries []*pb.Entry
 	reset   *Position // drop all entries, and go on after this one
 	forget  uint64    // if not 0, drop the entries from this one on
+	led     bool      // see AppendLed
 	done    func()
 }
 
@@ -88,6 +89,7 @@ type Log struct {
 	opts   Options
 	dir    vfs.File
 	wake   syncx.Signal
+	hurry  syncx.Signal // raised as needed is set
 	closed chan struct{}
 
 	bytes   atomic.Int64 // in all segments
@@ -100,6 +102,7 @@ type Log struct {
 	groups  map[uint16]*Group
 	queue   []write
 	queued  time.Time  // when the first of them came
+	needed  time.Time  // when the first came that is not led, or zero
 	trimTo  *Limits    // of a requested trim
 	toShred *shredding // requested
 	closing bool
@@ -123,6 +126,7 @@ func Open(opts Options) (*Log, error) {
 	l := &Log{
 		opts:   opts,
 		wake:   syncx.NewSignal(),
+		hurry:  syncx.NewSignal(),
 		closed: make(chan struct{}),
 		groups: map[uint16]*Group{},
 	}
@@ -206,6 +210,10 @@ func (l *Log) enqueue(w write) {
 	if len(l.queue) == 0 {
 		l.queued = time.Now()
 	}
+	if !w.led && l.needed.IsZero() {
+		l.needed = time.Now()
+		l.hurry.Raise()
+	}
 	l.queue = append(l.queue, w)
 	l.mu.Unlock()
 	l.wake.Raise()
@@ -223,7 +231,8 @@ func (l *Log) run() {
 		l.mu.Lock()
 		writes, l.queue = l.queue, writes[:0]
 		trimTo, toShred, closing := l.trimTo, l.toShred, l.closing
-		l.trimTo, l.toShred = nil, nil
+		l.trimTo, l.toShred, l.needed = nil, nil, time.Time{}
+		l.hurry.Lower()
 		began, waited := time.Now(), l.queued
 		l.mu.Unlock()
 
@@ -248,16 +257,6 @@ func (l *Log) run() {
 		if len(writes) > 0 {
 			crowded, last = len(writes) > 1 || waited.Sub(last) < l.opts.Pause, began
 		}
-	}
-}
-
-// gather lets other groups' writes join a few small ones.
-func (l *Log) gather() {
-	l.mu.Lock()
-	waited := time.Since(l.queued)
-	l.mu.Unlock()
-	if l.backlog.Load() < bufferBytes {
-		time.Sleep(l.opts.Pause - waited)
 	}
 }
 
