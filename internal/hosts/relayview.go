@@ -2,8 +2,6 @@ package hosts
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/larkfeed/atmirror/internal/hosts/client"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -23,22 +20,7 @@ const (
 	bansPatience = 35 * time.Second
 	// readingPatience is how long it waits for the list of a relay that cannot be asked.
 	readingPatience = 2 * time.Minute
-
-	// A relay counts as failing after maxRelayFailures running, or once it has answered
-	// nobody for relaySilence. It is then asked only every relayProbe.
-	maxRelayFailures = 8
-	relaySilence     = 15 * time.Second
-	relayProbe       = 2 * time.Second
-
-	// maxQuestions is how many questions, other than a repair's, a node has at one relay at a time.
-	// Every host's first loads may want one, and thousands at once would choke its list and its stream.
-	maxQuestions = 32
 )
-
-var errRelayFailing = errors.New("the relay is failing")
-
-// ErrNoMethod is the ErrNoAnswer of a server that refuses the question. A proxy's passing error looks the same.
-var ErrNoMethod = fmt.Errorf("%w: it lacks the method", ErrNoAnswer)
 
 // relayView is what one node knows of one relay.
 type relayView struct {
@@ -50,7 +32,8 @@ type relayView struct {
 	failures  atomic.Int32 // running
 	lacks     atomic.Bool  // the latest reply said that it has no such method
 	probes    *rate.Limiter
-	questions *semaphore.Weighted
+	questions *semaphore.Weighted // at the relay
+	next      *semaphore.Weighted // those, and the ones that get their permits meanwhile
 	kind      kind
 
 	mu   sync.Mutex // orders the changes of state
@@ -59,6 +42,7 @@ type relayView struct {
 
 func newRelayView(questions int64) *relayView {
 	v := &relayView{since: time.Now(), probes: rate.NewLimiter(rate.Every(relayProbe), 1), questions: semaphore.NewWeighted(questions)}
+	v.next = semaphore.NewWeighted(questions * permitsAhead)
 	v.kind.known, v.kind.settle = context.WithCancel(context.Background())
 	v.state.Store(&RelayState{})
 	return v
@@ -114,11 +98,6 @@ func (s *Service) watchRelay(ctx context.Context, name string, v *relayView, kno
 	}
 }
 
-// questionsPerRelay leaves half of the named slots for the relays' lists and the directory.
-func (s *Service) questionsPerRelay() int64 {
-	return int64(min(max(1, s.NamedSlots()/2/len(s.relays)), maxQuestions))
-}
-
 func (s *Service) isLarge(host string) bool {
 	return slices.ContainsFunc(s.relays, func(relay string) bool { return slices.Contains(s.Relay(relay).Large, host) })
 }
@@ -169,53 +148,4 @@ func (s *Service) AwaitReading(ctx context.Context, relay string) {
 	for state := s.Relay(relay); state.BeingRead() && syncx.Sleep(ctx, firstRelayPoll); {
 		state = s.Relay(relay)
 	}
-}
-
-// AskRelay asks a relay about one account. It returns ErrNoAnswer if the relay lacks
-// the method or the account. It waits for a relay that is only busy, but not for one that is failing.
-func (s *Service) AskRelay(ctx context.Context, relay, did string, class Class) (RepoStatus, error) {
-	v := s.views[relay]
-	if v.failures.Load() >= maxRelayFailures && !v.probes.Allow() {
-		if v.lacks.Load() {
-			return RepoStatus{}, ErrNoMethod
-		}
-		return RepoStatus{}, errRelayFailing
-	}
-	asking, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		for answered := v.answered.Load(); syncx.Sleep(asking, relaySilence); answered = v.answered.Load() {
-			if v.answered.Load() == answered {
-				v.failures.Store(maxRelayFailures)
-				cancel(errRelayFailing)
-			}
-		}
-	}()
-	v.asked.Add(1)
-	status, err := s.askInTurn(asking, v, relay, did, class)
-	if err == nil {
-		v.answered.Add(1)
-		v.failures.Store(0)
-	} else if ctx.Err() == nil {
-		v.lacks.Store(IsNoMethod(err))
-		v.failures.Store(min(v.failures.Load()+1, maxRelayFailures))
-	}
-	if IsNoMethod(err) {
-		return RepoStatus{}, ErrNoMethod
-	}
-	// A relay that passes the question on may pass it to the host, which cannot lift its takedown.
-	if status.Missing || status.Redirected && status.Active {
-		return RepoStatus{Missing: status.Missing}, ErrNoAnswer
-	}
-	return status, err
-}
-
-func (s *Service) askInTurn(ctx context.Context, v *relayView, relay, did string, class Class) (RepoStatus, error) {
-	if class != Repair {
-		if v.questions.Acquire(ctx, 1) != nil {
-			return RepoStatus{}, context.Cause(ctx)
-		}
-		defer v.questions.Release(1)
-	}
-	return s.Status(ctx, &client.Call{Class: class}, relay, did)
 }
