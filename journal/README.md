@@ -99,6 +99,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The cost of the fixes since the fourth release](cost-of-the-fixes-since-the-fourth-release.md)
 - [What a live commit writes](bytes-of-a-commit.md)
 - [Raft's steps on one goroutine](convoys.md)
+- [A live commit, against 886c3343](a-commit-against-the-release.md)
 - [Reading an app's private keys for a commit](private-keys.md)
 - [Why loads became slower than in 886c3343](the-slower-load.md)
 
