@@ -1,6 +1,6 @@
 # One scheduler: idle cores by the millisecond, and little in front of the log
 
-This replaces [pacing](pacing.md) and [one share](one-share.md).
+This replaces [pacing](pacing.md) and [one share](one-share.md). Its rule for cores has [changed since](the-gate-by-measured-time.md).
 
 ## The problem
 

@@ -1,0 +1,51 @@
+# The gate: measured time, small floors, and no idle cores
+
+This changes the rule for cores in [the scheduler](scheduler.md).
+
+## The problem
+
+A review of d3119853 found that steps cost 1 ms however long they ran, that the floors added up to two thirds of the cores (2.7 cores on a node of two), and that waiters polled.
+The main job on 39da95b2, on three machines of 8 cores, then showed a larger loss. In 15 looks at the status, **the limit was 2 cores ten times and never over 3.5, while 1.2 to 4.7 cores were idle.** Bulk work had 0.65 to 1.04 cores, which is about its floors.
+
+The limit fell whenever one goroutine in a hundred waited 2 ms. At a limit of 2 that figure was still 1 to 59 ms, with a median of 7. Bursts of work that takes no steps cause it, so the limit could not cure what it steered by.
+
+## What changed
+
+| Change | What it gains by itself |
+|---|---|
+| Those who wait out a strain sleep in the gate. One timer looks at 256 of them each 10 ms, and they leave by steps. | 6,000 waiters cost 26,000 looks a second and no wake-up, against 300,000 of each. By count, in a test. |
+| The queues are heaps. | A waiter that joins or gives up no longer moves or searches the whole queue. Not timed. |
+| A step costs its time, up to 10 ms, less the waits that `Idled` is told of. | In the model, steps of 3 ms get their floor, and not three times that. |
+| The floors are a quarter of the real cores. | Under a backlog, bulk work took up to 0.89 of 8 cores on 39da95b2. So the gain is small there, and large on two cores. Not measured alone. |
+| The limit falls from a wait of 20 ms. | See the runs below. |
+| Merges have all cores but one, unless commits are late. | It replaces their bypass, for a slow node whose merges hold up all loads. Not measured alone. |
+| A follower sees in the headers that it applies that commits flow. | A node that leads nothing has a limit at all. It decodes four headers a second for each shard. |
+| A live task costs its time, up to 100 ms. | In the model, commits keep their share of the pool beside pages of 16 ms. |
+| Matching rows take steps, and `Crowded` is gone. | None that could be measured. See the flood. |
+
+Wall time overcharges a step that waits for the disk. A thread's CPU clock would not, but a goroutine changes threads, and virtual runs would no longer repeat. It was not built.
+
+## Reads cannot have a small floor
+
+One node on 3 cores of a crowded machine, with 1,000 commits/s. Each cell has all its runs.
+
+| Reads' floor | Posts counted a second, of 150,000 asked for | Searches a second, of 3,000 | p99 lag in that flood |
+|---|---|---|---|
+| 1 core (39da95b2) | 47,000; 25,000 | 416; 346 | 0.13; 0.14 s |
+| 0.28 cores | 13,000 | 189 | 0.13 s |
+| 1.5 cores, and 0.28 while commits are late | 27,000 | 432 | 0.22 s |
+
+We had not seen that requests fill the cores by themselves, also those that are refused. The gate takes them for live work, and starves the reads that were admitted.
+So the pool tells the gate when a commit has waited 100 ms, and only then is the floor small.
+
+For the same reason the reads' queue (`query/turns.go`) and the line for strangers (`server/turns.go`) were not merged into the gate. They bound the requests in hand, which a count of busy goroutines cannot, and no run at full size was at hand to check a replacement.
+
+## The flood
+
+The 3.2 s of d3119853 did not show on 39da95b2: lag was 0.13 s on one node, and 0.11 s on three that shared four cores. `serve.toml` had passed with 0.16 s before. So the steps in matching rows close a gap that was found by reading, and cure nothing that was seen.
+
+## The pool's workers queue for one shard
+
+In `ramp.toml` on 39da95b2, the pool of a node that was 10 s behind used 1.8 cores of its 7. The dumps showed up to five workers at `entry.Log.Submit`, since the oldest tasks of a backlog are all one shard's.
+[A patch](pool-by-shard.patch) gives a shard a second worker only if no other has a task. **It lost on four shared cores:** a backlog of 150,000 commits took 8.4, 9.1 and 9.2 s, against 5.8, 8.0 and 8.1.
+Rounds of eight repos had come in between, and may have taken most of the contention. Four workers may also be too few to show it.
