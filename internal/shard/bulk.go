@@ -30,10 +30,15 @@ func (l *Leader) runBulk(ctx context.Context, b change.Bulk) error {
 }
 
 func (l *Leader) tryBulk(ctx context.Context, b change.Bulk) error {
-	ctx = l.env.Sched.For(ctx, change.SchedClass(b.Class))
+	if !b.Light {
+		ctx = l.env.Sched.For(ctx, change.SchedClass(b.Class))
+	}
 	leave := func() {}
 	defer func() { leave() }()
 	takePlace := func() error {
+		if b.Light {
+			return nil
+		}
 		if err := sched.AwaitRoom(ctx, l.log.Strain); err != nil {
 			return err
 		}

@@ -14,6 +14,8 @@ type Bulk struct {
 	Urgent bool
 	// Downloaded waits for another large change to end, since failing would cost a request and a backoff.
 	Downloaded bool
+	// Light takes less than a step and next to no memory. So it needs no place, and goes on in its caller's step.
+	Light bool
 	// Settled has the store show all about the repo before the change is published.
 	Settled bool
 	// Check runs on the queue, before the repo is frozen and again before the

@@ -27,6 +27,9 @@ const sinceRecords = 500
 // A downloaded repo whose commits are waiting is a repair after hurryAfter. One over hurryBytes would be late anyway.
 const hurryAfter, hurryBytes = time.Second, 64 << 20
 
+// A first load of up to lightBytes, or about 100 records, waits for a core once between its reply and its publication.
+const lightBytes = 32 << 10
+
 // confirmedFor is how long a leader fetches without proof that it still leads. No successor starts sooner.
 const confirmedFor = 1500 * time.Millisecond
 
@@ -206,12 +209,17 @@ func (j *Job) download(x *verify.Export, since atp.Rev) (verify.Commit, error) {
 	}
 	before, began := x.BytesRead(), time.Now()
 	j.received = true
-	var root atp.CID
-	err = sched.Do(j.ctx, func() (err error) { root, err = x.Add(sched.Download(j.ctx, body)); return err })
-	j.sending += time.Since(began)
-	j.sent += x.BytesRead() - before
-	j.shard.Stats.FetchedBytes.Add(x.BytesRead() - before)
-	if body.Close(); errors.Is(err, verify.ErrMalformed) {
+	root, err := x.Add(io.MultiReader(io.LimitReader(body, lightBytes), sched.Download(j.ctx, body)))
+	sent := x.BytesRead() - before
+	j.sending, j.sent = j.sending+time.Since(began), j.sent+sent
+	j.shard.Stats.FetchedBytes.Add(sent)
+	if body.Close(); err == nil {
+		err = sched.Transfer(j.ctx, int(min(sent, lightBytes)))
+	}
+	if j.light = err == nil && !j.state.Loaded() && x.Size() <= lightBytes; !j.light {
+		sched.Done(j.ctx)
+	}
+	if errors.Is(err, verify.ErrMalformed) {
 		return verify.Commit{}, fmt.Errorf("%w: the reply is garbled: %v", verify.ErrIncomplete, err) //nolint:errorlint // It says nothing of the repo.
 	} else if err != nil {
 		return verify.Commit{}, err

@@ -107,6 +107,7 @@ type Job struct {
 	received bool          // the host has begun to send an export
 	sending  time.Duration // for so long
 	sent     int64         // so many bytes
+	light    bool          // see lightBytes
 	first    bool          // the rest describe a fetch that has landed
 	records  int64
 }

@@ -17,7 +17,7 @@ func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 	var admitted verify.Key
 	var keysSince actor.Time
 	return change.Bulk{
-		DID: j.did, Class: j.class, Downloaded: true, Urgent: j.state.Loaded(),
+		DID: j.did, Class: j.class, Downloaded: true, Urgent: j.state.Loaded(), Light: j.light,
 		Check: func(r *actor.Repo, publishing bool) error {
 			w := s.World()
 			if publishing {
