@@ -5,9 +5,17 @@ This changes the rule for cores in [the scheduler](scheduler.md).
 ## The problem
 
 A review of d3119853 found that steps cost 1 ms however long they ran, that the floors added up to two thirds of the cores (2.7 cores on a node of two), and that waiters polled.
-The main job on 39da95b2, on three machines of 8 cores, then showed a larger loss. In 15 looks at the status, **the limit was 2 cores ten times and never over 3.5, while 1.2 to 4.7 cores were idle.** Bulk work had 0.65 to 1.04 cores, which is about its floors.
+The main job on 39da95b2, on three machines of 8 cores, was sampled each second while commits flowed:
 
-The limit fell whenever one goroutine in a hundred waited 2 ms. At a limit of 2 that figure was still 1 to 59 ms, with a median of 7. Bursts of work that takes no steps cause it, so the limit could not cure what it steered by.
+| Node | Median limit | Share of the time at its least, 2 | Cores of steps | Idle cores |
+|---|---|---|---|---|
+| The quick one | 7 | 3% | 1.4 | 3.2 |
+| Two slower ones | 2; 2.6 | 63; 36% | 1.1 | 1.4; 1.7 |
+
+So the gate wasted up to a core and a half on the nodes that set the pace. It did not cause the quick node's idle cores, whose loads waited for lookups.
+We first misread the cluster's status as each node's own, and took the limit to be 2 everywhere. One commit's message still says so.
+
+The limit fell whenever one goroutine in a hundred waited 2 ms. At a limit of 2 that figure was still 3 to 59 ms. Bursts of work that takes no steps cause it, so the limit could not cure what it steered by.
 
 ## What changed
 
