@@ -136,13 +136,8 @@ func (e *Entry) DID() string { return e.part.DID }
 // Rev is the repo's revision after the entry, or 0.
 func (e *Entry) Rev() atp.Rev { return e.part.Rev }
 
-// ChangedLoad returns the load number of the entry's repo, or 0 if the entry only says that the repo was downloaded.
-func (e *Entry) ChangedLoad() uint32 {
-	if e.form == formLoad {
-		return 0
-	}
-	return e.before.Load
-}
+// Load returns the load number of the entry's repo, and whether the entry says only that the repo was downloaded.
+func (e *Entry) Load() (number uint32, downloaded bool) { return e.before.Load, e.form == formLoad }
 
 // Hides reports whether the entry leaves its repo hidden or purged.
 func (e *Entry) Hides() bool { return e.form != formNotice && !e.part.Active }

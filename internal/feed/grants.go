@@ -29,31 +29,28 @@ const (
 	gatherFor  = 500 * time.Millisecond
 )
 
-// loadPace follows how fast a shard loads repos.
+// loadPace follows how fast a shard downloads repos. New accounts do not count, since each should come as its first commit.
 type loadPace struct {
-	last, counted     uint32
-	lastAt, countedAt time.Time
-	brisk             int // counts in a row
+	downloads uint32
+	at        time.Time
+	brisk     int // counts in a row
 }
 
-// isBrisk takes the shard's last load number. One burst does not count, nor do the repos that were there at first.
-func (p *loadPace) isBrisk(loads uint32) bool {
-	now := time.Now()
-	if loads != p.last {
-		p.last, p.lastAt = loads, now
-	}
-	if elapsed := now.Sub(p.countedAt); elapsed >= time.Second {
-		if p.brisk++; float64(loads-p.counted) < briskLoads*elapsed.Seconds() {
+// isBrisk takes the tail's count. One burst is not enough.
+func (p *loadPace) isBrisk(downloads uint32) bool {
+	if elapsed := time.Since(p.at); elapsed >= time.Second {
+		if p.brisk++; float64(downloads-p.downloads) < briskLoads*elapsed.Seconds() {
 			p.brisk = 0
 		}
-		p.counted, p.countedAt = loads, now
+		p.downloads, p.at = downloads, time.Now()
 	}
-	return p.brisk > 1 && now.Sub(p.lastAt) < gatherFor
+	return p.brisk > 1
 }
 
-// hasGathered reports whether so many repos, which have been loaded since the last grant, are to be granted now.
+// hasGathered reports whether a grant is due, with so many repos loaded since the last.
 func (r *Reader[T]) hasGathered(l *shardFeed, waiting uint32) bool {
-	return waiting > 0 && (waiting >= l.grant || time.Since(l.grantedAt) >= gatherFor || r.sub.shared.tails[l.shard].changedLoad.Load() > l.req.From.Loads)
+	has := l.req.From.Loads
+	return has <= l.loads && (waiting >= l.grant || time.Since(l.grantedAt) >= gatherFor || waiting > 0 && r.sub.shared.tails[l.shard].changedLoad.Load() > has)
 }
 
 // nextGrant sizes a grant by how the last one went.
@@ -88,7 +85,7 @@ func (r *Reader[T]) askForRepos(l *shardFeed) {
 		return
 	}
 	from := min(has, l.loads)
-	waiting, gathers := l.loads-from, !r.sub.history && l.pace.isBrisk(l.loads)
+	waiting, gathers := l.loads-from, !r.sub.history && l.pace.isBrisk(r.sub.shared.tails[l.shard].downloads.Load())
 	if gathers && !r.hasGathered(l, waiting) {
 		return
 	}
@@ -102,8 +99,10 @@ func (r *Reader[T]) askForRepos(l *shardFeed) {
 	}
 	l.grantedAt, l.grantFrom, l.grantBytes = time.Now(), from, 0
 	upTo := from + l.grant
-	if gathers {
+	if gathers && waiting > 0 {
 		upTo = min(upTo, l.loads)
+	} else if gathers { // The load may have ended.
+		upTo = from + minGrant
 	}
 	if len(l.req.Filter.DIDs) > 0 {
 		upTo = changelog.AllLoads // Only a few of them can be its own.

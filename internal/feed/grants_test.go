@@ -117,3 +117,15 @@ func TestNoCommitWaitsWhileLoadsGather(t *testing.T) {
 		}
 	})
 }
+
+func TestNewAccountsComeAsCommitsHoweverManyTheyAre(t *testing.T) {
+	testenv.Bubble(t, func(t *testing.T) {
+		l := followLoads(t)
+		time.Sleep(time.Second)
+		for i := range 1000 {
+			l.write(l.rng, app.Commit, didOf(i), 1)
+			time.Sleep(10 * time.Millisecond)
+			require.Equal(t, app.Commit, l.latest(t, didOf(i)).Kind)
+		}
+	})
+}

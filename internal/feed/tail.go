@@ -43,8 +43,8 @@ type watchedTail struct {
 	extending sync.Mutex
 	started   sync.Once
 	streamed  atomic.Pointer[streamed]
-	// changedLoad is the highest load number of a repo that has had news in the tail.
-	changedLoad atomic.Uint32
+	// downloads counts the first loads that the tail has had, and changedLoad is the highest load number of its other entries.
+	downloads, changedLoad atomic.Uint32
 
 	mu sync.Mutex
 	// watchers has each shard feed under each of its DIDs, or else under anyRepo.
@@ -205,7 +205,11 @@ func (w *watchedTail) extend(more changelog.Tail) error {
 			return err
 		}
 		e.Summarize()
-		w.changedLoad.Store(max(w.changedLoad.Load(), e.ChangedLoad()))
+		if load, downloaded := e.Load(); downloaded {
+			w.downloads.Add(1)
+		} else if load > w.changedLoad.Load() {
+			w.changedLoad.Store(load)
+		}
 		t.entries, t.size = append(t.entries, e), t.size+e.Size()+entryOverhead
 	}
 	t.log = more.Log

@@ -21,7 +21,7 @@ const (
 	barrierPatience = 400 * time.Millisecond
 	applyPatience   = 100 * time.Millisecond
 	laggingFor      = 3 * time.Second
-	// The change log is read from the leader for sparedFor more, since finding that a follower still lags takes the readers' time.
+	// If that is its own fault, and not perhaps the leader's, the change log is read there for sparedFor. Each new trial takes the readers' time.
 	sparedFor = 10 * time.Second
 	// A log is read with no barrier for up to barrierEvery.
 	barrierEvery = time.Second
@@ -45,7 +45,7 @@ func NewViews(c *cluster.Cluster, s *scrub.Service) *Views {
 func (vs *Views) Recall() { vs.recall.Fire() }
 
 // barriers is how a replica's last barriers went, as times since the node started.
-type barriers struct{ passed, lagsUntil, renewed atomic.Int64 }
+type barriers struct{ passed, lagsUntil, sparedUntil, renewed atomic.Int64 }
 
 func (vs *Views) barriersOf(s int) *barriers { return &vs.barriers[s] }
 
@@ -57,8 +57,8 @@ func (vs *Views) ledElsewhere(s int) bool {
 
 // Spared reports whether the readers of a shard's change log should go to another node that leads it, since this one is slow.
 func (vs *Views) Spared(s int) bool {
-	lagsUntil := time.Duration(vs.barriersOf(s).lagsUntil.Load())
-	return (lagsUntil != 0 && time.Since(vs.started) < lagsUntil+sparedFor || vs.cluster.Spared()) && vs.ledElsewhere(s)
+	behind := int64(time.Since(vs.started)) < vs.barriersOf(s).sparedUntil.Load() || vs.cluster.Replicas().Stalled()
+	return (behind || vs.cluster.Spared()) && vs.ledElsewhere(s)
 }
 
 // barrier waits until this replica has all that was committed before the call, or asks for the call to go to the leader.
@@ -81,7 +81,9 @@ func (vs *Views) barrierAll(ctx context.Context, shards []int) []error {
 	}
 	outcomes := replicas.ConfirmAll(ctx, asked, func(s int, behind time.Duration) error {
 		if now := time.Since(vs.started); (now-began >= barrierPatience || behind >= applyPatience) && vs.ledElsewhere(s) {
-			vs.barriersOf(s).lagsUntil.Store(int64(now + laggingFor))
+			if vs.barriersOf(s).lagsUntil.Store(int64(now + laggingFor)); behind >= applyPatience {
+				vs.barriersOf(s).sparedUntil.Store(int64(now + sparedFor))
+			}
 			return rpc.ErrRetry
 		}
 		return nil
