@@ -71,6 +71,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 ## Lag and load
 
 - [One scheduler: idle cores by the millisecond, and little in front of the log](scheduler.md)
+- [The gate: measured time, small floors, and no idle cores](the-gate-by-measured-time.md)
 - [One pool for live work](live-pool.md)
 - [How backfill yields](pacing.md)
 - [One lateness, one share](one-share.md)
