@@ -93,7 +93,7 @@ func (ctl *controller) load() error {
 	if err := rpc.Decode(data, &ctl.current); err != nil {
 		return err
 	}
-	if next := ctl.current.raised(); next != ctl.current {
+	if next := ctl.current.raised().inTerm(ctl.lead.Term()); next != ctl.current {
 		return ctl.commitLocked(next)
 	}
 	ctl.c.adopt(ctl.current)

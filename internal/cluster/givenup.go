@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
@@ -56,6 +57,18 @@ func (p *picture) canSpare(id NodeID, givenUp []int) bool {
 		}))
 	}
 	return p.reports[id] != nil && !slices.ContainsFunc(p.reports[id].Held, needs)
+}
+
+// inTerm returns the layout with a version that has skipped ahead as often as the membership's terms have. So it
+// outranks every layout that trust gave up, before that can remove a node. It returns l itself if that is so already.
+func (l *layout) inTerm(term uint64) *layout {
+	skips := uint8(term/replica.TrustedTerms - l.Version/replica.TrustedTerms) // The two need not have begun level, and a skip must stay far under forkStep.
+	if skips == 0 {
+		return l
+	}
+	next := l.clone()
+	next.Version += uint64(skips) * replica.TrustedTerms
+	return next
 }
 
 // versionToOutrank is the controller's own, unless a node has a later layout that trust gave up, and so would ignore the next.

@@ -147,3 +147,35 @@ func (s *store) counts(node int, shards []int) (counts []int) {
 	}
 	return counts
 }
+
+// last-4. To the others, a node that wakes from a pause is one that was cut off.
+func TestALayoutThatTrustGaveUpRemovesNobody(t *testing.T) {
+	t.Parallel()
+	for i := range 4 {
+		runInVirtualTime(t, fmt.Sprint(i), func(t *testing.T) {
+			s := sealedStore(t, 3)
+			removed, trusted, paused := s.Nodes[0], s.Nodes[1], s.Nodes[2]
+			old := trusted.CopyDisk()
+			removed.Kill()
+			time.Sleep(4 * time.Second)
+			require.NoError(t, trusted.Remove(s.Context(), removed.Addr))
+			time.Sleep(3 * time.Second)
+			s.Isolate(paused)
+			trusted.CutPower()
+			removed.CutPower()
+			trusted.FS = old
+			require.NoError(t, errors.Join(syncx.Together(s.Nodes[:2], func(n *clustertest.Node) error { return n.TryStart(s.Context()) })...))
+			time.Sleep(10 * time.Second)
+			_, err := removed.TrustDisks(s.Context())
+			require.NoError(t, err)
+			s.write(0, 20)
+			time.Sleep(time.Second + time.Duration(i)*700*time.Millisecond)
+
+			s.Heal()
+			time.Sleep(30 * time.Second)
+			require.NoError(t, removed.Err())
+			require.ErrorIs(t, paused.Err(), cluster.ErrGivenUp)
+			s.write(0, 10)
+		})
+	}
+}

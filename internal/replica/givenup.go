@@ -12,8 +12,8 @@ import (
 // would take that voter's log for a part of the leader's, and give it the rest of another history. So the group skips
 // the terms that the voter may know, which makes the two histories differ, and a replica that sees them differ stops.
 
-// trustedTerms is more terms than a group gets through between a copy of a disk and its return.
-const trustedTerms = 1 << 20
+// TrustedTerms is more terms than a group gets through between a copy of a disk and its return.
+const TrustedTerms = 1 << 20
 
 // termsToSkip is for the end of a hearing.
 func (g *group) termsToSkip() uint64 {
@@ -21,7 +21,7 @@ func (g *group) termsToSkip() uint64 {
 	if g.vouchedFor() || !slices.ContainsFunc(g.latestMembers().allVoters(), unheard) {
 		return 0
 	}
-	return trustedTerms
+	return TrustedTerms
 }
 
 // contradicts reports whether a leader's append, snapshot or read index has another entry where this replica has applied one.
