@@ -219,7 +219,7 @@ func (r *Repo) Reviewed(w World) {
 
 // blocked reports whether even a perfect commit must wait.
 func (r *Repo) blocked() bool {
-	return !r.Active() || r.Frozen || r.Vetting || r.Parked() || r.Damaged || r.TellStatus || r.Lacks() && r.Fetching
+	return !r.Active() || r.Frozen || r.Vetting || r.Parked() || r.Damaged || r.TellStatus || r.Lacks() && r.Fetching && r.Rev >= r.exported
 }
 
 // ignores reports whether the operator has ruled the repo out.

@@ -120,7 +120,7 @@ func (r *Repo) Unseed(w World) {
 
 // EndFetch ends an attempt, however it went.
 func (r *Repo) EndFetch() {
-	r.Fetching = false
+	r.Fetching, r.exported = false, 0
 }
 
 // dropFollowedHint drops the hint that an attempt set out to follow, unless it is the host's own.

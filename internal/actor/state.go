@@ -157,6 +157,7 @@ type Repo struct {
 	Outdated uint32
 
 	lookupEndedAt Time
+	exported      atp.Rev // of the present download, once it is in hand. See AwaitsStream.
 }
 
 // World is what the shard knows beyond the repo.

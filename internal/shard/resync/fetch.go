@@ -120,8 +120,8 @@ func (j *Job) fetchFrom(x *verify.Export, since atp.Rev, state *actor.State) err
 		return err
 	case state.Damaged:
 		return j.repair(x, head, state)
-	case state.Forced && !state.Behind:
-		j.awaitStream(head.Rev)
+	case state.Forced || state.Lacks():
+		j.awaitStream(head)
 	}
 	// A host may ignore since. Then its reply is whole, and needs nothing of ours.
 	if err = j.land(x, head); since != 0 && errors.Is(err, verify.ErrIncomplete) {
@@ -137,11 +137,9 @@ func (j *Job) fetchFrom(x *verify.Export, since atp.Rev, state *actor.State) err
 }
 
 // awaitStream gives the commits that are on their way to a healthy repo the time to apply one by one.
-func (j *Job) awaitStream(rev atp.Rev) {
-	ctx, cancel := context.WithTimeout(j.ctx, actor.HintGrace)
-	defer cancel()
-	for awaited := true; awaited; awaited = awaited && syncx.Sleep(ctx, 100*time.Millisecond) {
-		if j.shard.Call(j.did, func(r *actor.Repo) { awaited = r.Served() && r.Rev < rev }) != nil {
+func (j *Job) awaitStream(head verify.Commit) {
+	for awaited := true; awaited; awaited = awaited && syncx.Sleep(j.ctx, 100*time.Millisecond) {
+		if j.shard.Call(j.did, func(r *actor.Repo) { awaited = r.AwaitsStream(j.shard.World(), &j.attempt, head) }) != nil {
 			return
 		}
 	}
