@@ -24,8 +24,6 @@ import (
 
 const (
 	workPoll = 200 * time.Millisecond
-	// A late shard that gets no further for stuckAfter waits for something else than this node's cores.
-	stuckAfter = 3 * time.Second
 	// So many peers are asked to dial a server, and get peerDialTime for it.
 	dialingPeers = 2
 	peerDialTime = time.Second
@@ -38,6 +36,7 @@ type workTimer struct {
 	reach            map[fitness.Kind]*fitness.Reach
 	age, standstill  atomic.Int64 // of the events in hand; each is a time.Duration
 	lagging          atomic.Bool  // some shard is behind, and getting further
+	saturated        atomic.Bool  // most are
 	lateness         atomic.Pointer[cluster.Lateness]
 	dial             *rpc.NodeMethod[[]string, bool]
 }
@@ -84,33 +83,18 @@ func (n *Node) watchWork() {
 	for _, reach := range n.work.reach {
 		n.wg.Go(func() { reach.Run(n.ctx) })
 	}
-	var oldest, passedAt map[*shard.Leader]time.Time
+	var oldest map[*shard.Leader]time.Time
+	var gauge lateGauge
 	var commits int64
 	for movedAt, timelyAt := time.Now(), time.Now(); syncx.Sleep(n.ctx, workPoll); {
 		var ages []time.Duration
-		late := cluster.Lateness{Late: map[int]time.Duration{}}
-		before, passedBefore, lagging := oldest, passedAt, false
-		oldest, passedAt = map[*shard.Leader]time.Time{}, map[*shard.Leader]time.Time{}
+		before, lagging := oldest, false
+		oldest = map[*shard.Leader]time.Time{}
 		for _, found := range n.leaders.Range {
 			l := found.(*shard.Leader)
-			wait := l.OwnDelay()
-			if oldest[l], ages = l.Oldest(), append(ages, wait); !before[l].IsZero() && !before[l].Equal(oldest[l]) {
-				movedAt, lagging = time.Now(), lagging || wait > cluster.LateAge
+			if oldest[l], ages = l.Oldest(), append(ages, l.OwnDelay()); !before[l].IsZero() && !before[l].Equal(oldest[l]) {
+				movedAt, lagging = time.Now(), lagging || l.OwnDelay() > cluster.LateAge
 			}
-			if passedAt[l] = passedBefore[l]; !before[l].Equal(oldest[l]) {
-				passedAt[l] = time.Now()
-			} else if time.Since(passedAt[l]) > stuckAfter {
-				wait = 0
-			}
-			if l.Backlogged() {
-				wait = max(wait, fitness.Behind)
-			}
-			if late.Worst = max(late.Worst, wait); wait > cluster.LateAge {
-				late.Late[l.ID()] = wait
-			}
-		}
-		if len(n.streams) > 0 && !slices.ContainsFunc(n.streams, func(s stream) bool { return !s.Trails() }) {
-			late.Worst = max(late.Worst, fitness.Behind)
 		}
 		if now := n.env.Stats.Tried.Load(); now != commits { // Many events may have come at the same moment.
 			commits, movedAt = now, time.Now()
@@ -127,8 +111,7 @@ func (n *Node) watchWork() {
 		n.work.age.Store(int64(max(age, time.Since(timelyAt))))
 		n.work.standstill.Store(int64(standstill))
 		n.work.lagging.Store(lagging)
-		late.Backlog = max(age, 0)
-		n.work.lateness.Store(&late)
+		n.gaugeLateness(&gauge, max(age, 0))
 	}
 }
 

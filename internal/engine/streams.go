@@ -84,6 +84,7 @@ func (n *Node) openStreams() {
 			Config: firehose.Config{
 				URL: src.Origin, UserAgent: n.hosts.UserAgent(), Shards: n.Shards(), ShardOf: n.cluster.ShardOfBytes, Holds: n.cluster.Holds,
 				RingBytes: int(memory.Share(firehose.DefaultRingBytes, 10)), Rings: rings, Sources: len(origins), Logger: n.cfg.Logger, Net: n.cfg.Net,
+				Saturated: n.work.saturated.Load,
 			},
 			Role: func() firehose.Role {
 				if borrowed.lender() != 0 {

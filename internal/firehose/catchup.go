@@ -36,6 +36,8 @@ const (
 // The replay waits for a rider whose queue is full, but one that keeps others
 // idle for a slice, while they fall further behind the present, is left behind.
 //
+// A saturated node takes no turns and leaves none behind: the oldest goes first, and so all come to share one pass.
+//
 // Its fields are guarded by src.mu.
 type catchUp struct {
 	src *Source
@@ -94,6 +96,13 @@ func (sub *Subscription) onTheWayLocked(from atp.Seq) bool {
 	return from <= sub.pos && (!r.placed || sub.pos-from <= r.head-sub.pos)
 }
 
+func (sub *Subscription) goesBeforeLocked(other *Subscription) bool {
+	if sub.turn == other.turn || sub.src.saturated {
+		return sub.pos < other.pos
+	}
+	return sub.turn < other.turn
+}
+
 // begin picks where the next connection starts, if one is needed.
 func (c *catchUp) begin() (cursor atp.Seq, ok bool) {
 	s := c.src
@@ -101,8 +110,7 @@ func (c *catchUp) begin() (cursor atp.Seq, ok bool) {
 	defer s.mu.Unlock()
 	var first *Subscription
 	for sub := range s.each(replaying) {
-		if !sub.rejoinLocked() && sub.hasRoomLocked() &&
-			(first == nil || sub.turn < first.turn || sub.turn == first.turn && sub.pos < first.pos) {
+		if !sub.rejoinLocked() && sub.hasRoomLocked() && (first == nil || sub.goesBeforeLocked(first)) {
 			first = sub
 		}
 	}
@@ -343,7 +351,7 @@ func (c *catchUp) waitForRoomLocked(ctx context.Context, shard int) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if c.ages.lost(time.Now()) > s.time.slice && othersIdle {
+		if c.ages.lost(time.Now()) > s.time.slice && othersIdle && !s.saturated {
 			c.blamed[shard] += time.Since(began)
 		}
 	}
@@ -374,7 +382,8 @@ func (c *catchUp) tick(now time.Time) error {
 		}
 	}
 	for sub := range s.each(replaying) {
-		if sub.turn != c.turn && sub.hasRoomLocked() && !sub.onTheWayLocked(c.head) && now.Sub(c.dialedAt) >= c.slice {
+		waits := sub.onTheWayLocked(c.head) || s.saturated && c.head <= sub.pos
+		if sub.turn != c.turn && sub.hasRoomLocked() && !waits && now.Sub(c.dialedAt) >= c.slice {
 			return errAgain
 		}
 	}

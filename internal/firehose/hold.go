@@ -17,7 +17,8 @@ import (
 // which costs a reconnect.
 //
 // A few shards must not keep the rest late. So none is waited for that has
-// stopped reading, nor a minority with which the connection falls behind.
+// stopped reading, nor a minority with which the connection falls behind. But on a
+// saturated node the others have work anyway, so all are waited for.
 type hold struct {
 	// until is when the hold lapses, unless the connection has to wait again.
 	until time.Time
@@ -40,7 +41,7 @@ func (l *live) makeRoomLocked(ctx context.Context, h *verify.Header, size int) e
 	}
 	for s.ring.bytes > 0 && s.ring.bytes+size > s.ring.maxBytes {
 		now := time.Now()
-		began, most := !s.hold.on(now), s.mostAreBehindLocked()
+		began, most := !s.hold.on(now), s.saturated || s.mostAreBehindLocked()
 		if began && !most || !s.hold.lostAt.IsZero() && now.Sub(s.hold.lostAt) < s.time.giveUp {
 			return nil
 		}
@@ -102,7 +103,7 @@ func (sub *Subscription) backloggedLocked() bool {
 func (s *Source) spareLocked(shard int, now time.Time) int {
 	l, sub := &s.ring.sections[shard], s.subs[shard]
 	switch {
-	case sub == nil || sub.mode == adrift || sub.leftBehind || now.Sub(sub.reportedAt) > holdRounds*s.time.progress:
+	case sub == nil || sub.mode == adrift || !s.saturated && (sub.leftBehind || now.Sub(sub.reportedAt) > holdRounds*s.time.progress):
 		return l.end()
 	case sub.mode == onRing:
 		return max(sub.next, l.first)

@@ -48,6 +48,9 @@ type Config struct {
 	// Holds reports whether this node may come to lead the shard. It is polled
 	// ten times a second. Nil holds all. A subscribed shard is always held.
 	Holds func(shard int) bool
+	// Saturated, if set, reports whether most of this node's shards are working through late events. It is polled likewise.
+	// Leaving a slow shard behind would then gain the others nothing, and have the stream read twice.
+	Saturated func() bool
 	// RingBytes caps the frames kept for all shards together.
 	RingBytes int
 	// Rings, if set, makes the sources that have it share that cap.
@@ -164,6 +167,8 @@ type Source struct {
 	status    Status
 	// all overrides Holds.
 	all bool
+	// saturated is never set while other nodes read from this one, since they may have room.
+	saturated bool
 }
 
 // New returns a source. Nothing is read until Run.
@@ -213,9 +218,10 @@ func (s *Source) tend(now time.Time) {
 	for shard := range held {
 		held[shard] = s.cfg.Holds == nil || s.cfg.Holds(shard)
 	}
+	saturated := s.cfg.Saturated != nil && s.cfg.Saturated() && s.served.Load() == 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.cfg.Rings != nil {
+	if s.saturated = saturated; s.cfg.Rings != nil {
 		s.capRingLocked()
 	}
 	for shard, sub := range s.subs {

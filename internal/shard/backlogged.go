@@ -12,3 +12,15 @@ func (l *Leader) Backlogged() bool {
 	}
 	return len(l.streams) > 0
 }
+
+// Progress changes whenever the shard takes up a frame, or has done with one.
+func (l *Leader) Progress() (mark int64) {
+	for _, s := range l.streams {
+		s.mu.Lock()
+		for _, b := range s.batches {
+			mark += int64(b.through)<<16 + int64(b.left)
+		}
+		s.mu.Unlock()
+	}
+	return mark
+}
