@@ -57,8 +57,8 @@ func (t *trend) need(leads int, now time.Time) need {
 	return need{}
 }
 
-// room is how many more leads a node can take. It errs low, since it charges all of the node's work to those that it has.
-func (t *trend) room(n need, leads int, now time.Time) int {
+// room is how many of a giver's leads a node can take besides its own.
+func (t *trend) room(n need, leads, givers int, now time.Time) int {
 	if now.Sub(t.movedAt) < reliefSpacing || !t.calm(n.calm, now) {
 		return 0
 	}
@@ -66,14 +66,17 @@ func (t *trend) room(n need, leads int, now time.Time) int {
 	if !n.urgent {
 		used, target = t.mostUsed(), bulkTarget
 	}
-	room := float64(max(leads, leadsPerRound))
-	if t.last().Relieved { // What held it up may not show in its cores.
-		room = float64(leads/2 + 1)
+	// Charging all of its work to its leads errs high, and very much so if it has few. On a sound node, one costs no more than it got of the giver.
+	most, cost := max(leads, leadsPerRound, (givers-leads)/2), used/float64(max(leads, 1))
+	if t.last().Relieved {
+		most = leads/2 + 1 // What held it up may not show in its cores.
+	} else {
+		cost = min(cost, 1/float64(givers))
 	}
-	if used > 0 {
-		room = min(room, float64(max(leads, 1))*(target/used-1))
+	if cost == 0 {
+		return most
 	}
-	return int(math.Round(room))
+	return min(most, int(math.Round((target-used)/cost)))
 }
 
 // relieve returns the moves of the node that is furthest behind, of those that need and can have any.
@@ -100,7 +103,7 @@ func (m *mover) relieve(p *picture, ready func(NodeID) bool, now time.Time) (fro
 		for id, r := range p.reports {
 			// A node that was relieved takes work that can wait only from one that has more leads.
 			if ready(id) && p.reluctance(id) == eager && (n.urgent || !r.Work.Relieved || len(own)-len(led[id]) >= 2) {
-				room[id] = m.trends[id].room(n, len(led[id]), now)
+				room[id] = m.trends[id].room(n, len(led[id]), len(own), now)
 			}
 		}
 		if moves = m.share(p, own, n, room, now); len(moves) > 0 {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/fitness"
 	"github.com/larkfeed/atmirror/internal/machine"
-	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/version"
 )
 
@@ -20,10 +19,11 @@ const (
 	LateAge = fitness.Behind / 2
 	// entrySpacing is about the time between a busy shard's entries.
 	entrySpacing = 20 * time.Millisecond
-	// A relieved node counts as such until it has kept up, with under calmBusy of its cores, for calmAfter,
-	// and for as long as the leads that it had would fill its cores again. A quick relapse makes that time four times as long, up to restTime.
-	calmBusy  = 0.6
-	calmAfter = time.Minute
+	// A relieved node rests until it has kept up, with under calmBusy of its cores, for calmAfter. A quick relapse makes that four
+	// times as long, up to restTime. It then takes one round of leads in returnSpacing, for as long as they would not fill it.
+	returnSpacing = 3 * time.Second
+	calmBusy      = 0.6
+	calmAfter     = time.Minute
 )
 
 // Lateness is how long a node keeps events waiting.
@@ -59,29 +59,40 @@ type gauge struct {
 	meter machine.Meter
 
 	mu     sync.Mutex
-	calmAt time.Time // when it stops counting as relieved
+	calmAt time.Time // when its rest ends
 	rest   time.Duration
-	had    int // leads, before that began
+	// After that it is on trial, until it has been willing to take leads for calmAfter.
+	trialEnds, tookAt time.Time
+	leads             int
 }
 
 func (g *gauge) relieved(now time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if since := now.Sub(g.calmAt); since > calmAfter {
+	if now.After(g.trialEnds) {
 		g.rest = calmAfter
-	} else if since >= 0 {
+	} else if now.After(g.calmAt) {
 		g.rest = min(4*g.rest, restTime)
 	}
-	g.calmAt = now.Add(g.rest)
+	g.calmAt, g.trialEnds = now.Add(g.rest), now.Add(g.rest+calmAfter)
 }
 
 func (g *gauge) read(w workload, leads int, now time.Time) workload {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if w.Relieved = now.Before(g.calmAt); !w.Relieved {
-		g.had = leads
-	} else if w.behind() || w.used() >= calmBusy || leads > 0 && w.used()*float64(g.had) >= float64(leads) {
-		g.calmAt = now.Add(g.rest)
+	if leads > g.leads {
+		g.tookAt = now
+	}
+	switch g.leads = leads; {
+	case now.Before(g.calmAt):
+		if w.Relieved = true; w.behind() || w.used() >= calmBusy {
+			g.calmAt, g.trialEnds = now.Add(g.rest), now.Add(g.rest+calmAfter)
+		}
+	case now.Before(g.trialEnds):
+		usedThen := w.used() * (1 + float64(leadsPerRound)/float64(max(leads, leadsPerRound)))
+		if w.Relieved = now.Sub(g.tookAt) < returnSpacing || usedThen >= fullBusy || w.Worst > LateAge/2; w.Relieved {
+			g.trialEnds = now.Add(calmAfter)
+		}
 	}
 	return w
 }
@@ -102,8 +113,7 @@ func (c *Cluster) workload() workload {
 	if c.cfg.Backlog != nil && c.ActiveVersion() >= version.Seventh {
 		late = c.cfg.Backlog()
 	}
-	yielding, waiting := classWork(c.cfg.Sched)
-	w := workload{Busy: c.coresInUse(yielding), Backlog: late.Backlog}
+	w := workload{Busy: c.coresInUse(c.cfg.Sched.Yielding()), Backlog: late.Backlog}
 	leads := 0
 	var unapplied []time.Duration
 	for _, s := range c.host.Statuses() {
@@ -115,17 +125,11 @@ func (c *Cluster) workload() workload {
 	if c.ActiveVersion() >= version.Eighth {
 		w.Worst, w.Late = max(late.Worst, fitness.Median(unapplied)), late.Late
 		if w.Wanted = c.coresInUse(0); w.Wanted > 0 {
-			w.Wanted = max(w.Wanted, waiting)
+			w.Wanted = max(w.Wanted, c.cfg.Sched.Waiting())
 		}
 	}
-	return c.gauge.read(w, leads, time.Now())
-}
-
-// classWork is the cores that work which is not live has had, and the share of the time in which it has waited for one.
-func classWork(s *sched.Scheduler) (yielding, waiting float64) {
-	if s == nil {
-		return 0, 0
+	if c.host.Fitness().ShortOfCPU() { // It seems fit again as soon as it has no work.
+		c.gauge.relieved(time.Now())
 	}
-	state := s.State()
-	return state.Used / 2, float64(oneIf(state.Overloaded))
+	return c.gauge.read(w, leads, time.Now())
 }

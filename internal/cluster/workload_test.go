@@ -181,6 +181,28 @@ func TestAfterAnOverloadAllCoresWorkAndFewBacklogsAreReadAgain(t *testing.T) {
 	require.LessOrEqual(t, m.lateBatches, 4)
 }
 
+func TestANodeWithNoLeadsTakesItsShareOfABacklogAtOnce(t *testing.T) {
+	m := newLoadedModel(t, 3)
+	for slot := range m.layout.Shards {
+		m.groups[slot].Leader = NodeID(1 + slot%2)
+	}
+	p := m.picture()
+	p.reports[1].Work = workload{Busy: 1, Backlog: time.Minute}
+	p.reports[2].Work, p.reports[3].Work = p.reports[1].Work, workload{Busy: 0.45}
+	m.mover.plan(p, func(NodeID) bool { return false }, m.now)
+	require.GreaterOrEqual(t, len(m.mover.plan(p, p.up, m.now.Add(time.Second))[1]), 15)
+}
+
+func TestASoundNodeGetsItsLeadsBackUnderLoadAfterAStall(t *testing.T) {
+	m := newLoadedModel(t, 3)
+	m.speed[1] = 0.01
+	m.run(3*time.Second, each(0.025))
+	require.Less(t, len(m.led(1)), 10)
+	m.speed[1] = 1
+	m.run(calmAfter+30*time.Second, each(0.025))
+	require.GreaterOrEqual(t, len(m.led(1)), 21)
+}
+
 func TestAFewLateShardsOnAFullNodeKeepTheirPlaceAndGetItsCores(t *testing.T) {
 	m := newLoadedModel(t, 3)
 	late := map[int]time.Duration{}

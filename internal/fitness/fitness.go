@@ -102,6 +102,9 @@ type Verdict struct {
 	Distant bool `cbor:",omitempty"`
 }
 
+// ShortOfCPU reports whether that is why it is unfit.
+func (v Verdict) ShortOfCPU() bool { return v.Unfit == rules[CPU].flaw }
+
 // Judge turns waits into verdicts. The zero value is ready.
 type Judge struct {
 	// Slack widens every margin that there is.
