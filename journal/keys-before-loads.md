@@ -31,7 +31,22 @@ In the table's runs the waiting saved only about 15 µs a repo, since the first 
 | A first listing waits before its request, and not before its delivery | An old page would have a lower revision for each busy repo that loaded meanwhile, and each of those costs its host a question. |
 | Nothing waits over three minutes, and no large host waits | A host's allowance is lost for good while it idles. |
 
+The simulator's relay lists the oldest accounts first, and the export is read from the newest. So while hosts wait, idle repos begin to load only once the two have met.
+
 The reader also kept sixteen pages of 16,000 older entries in hand. New entries, which vouch for keys, queued behind those. It now keeps two.
+
+## The log's window
+
+A page's rows do not draw on the log's window, as a load's do. By arithmetic one deal of 16,000 entries puts 0.1 s of applying in front of live commits. Two ways to bound that were tried, with hosts that allowed few loads and 100 busy repos.
+
+| Build | All listed after about | p99 lag in the worst 10 s, in each run |
+|---|---|---|
+| No window (kept) | 22 to 28 s | 0.27, 0.25 and 0.11 s |
+| The page takes its room, and then its steps | 25 s | 0.25 and 0.15 s |
+| [Its steps, and then its room](keys-before-loads-window.patch) | 16 s | 0.27 and 0.26 s |
+
+The machine's crowding changed between runs, and hides any gain of the second. That one also keeps room from repairs while it waits for a core.
+The third ran in turn with the run of 0.11 s. Its steps no longer wait for the cores that the rows take, so it is quicker and the lag is worse.
 
 ## Questions to relays
 
