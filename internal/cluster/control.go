@@ -37,10 +37,9 @@ type controller struct {
 	current *layout
 
 	// These belong to round.
-	last   *picture
-	nodes  map[NodeID]*history
-	silent map[NodeID]silence
-	mover  mover
+	last  *picture
+	nodes map[NodeID]*history
+	mover mover
 	// prepared is the version that every member had saved by the last survey, during a raise.
 	prepared int
 }
@@ -60,7 +59,7 @@ func (h *history) ready(now time.Time) bool {
 }
 
 func (c *Cluster) control(lead *replica.Lead) {
-	ctl := &controller{c: c, lead: lead, wake: syncx.NewSignal(), nodes: map[NodeID]*history{}, silent: map[NodeID]silence{}}
+	ctl := &controller{c: c, lead: lead, wake: syncx.NewSignal(), nodes: map[NodeID]*history{}}
 	if err := ctl.load(); err != nil {
 		if lead.Context().Err() == nil {
 			c.log.Error("cannot read the cluster's layout", "err", err)
@@ -143,7 +142,7 @@ func (ctl *controller) round(ctx context.Context) (changed bool) {
 	ctl.mu.Lock()
 	l := ctl.current
 	ctl.mu.Unlock()
-	p := ctl.survey(ctx, l)
+	p := ctl.c.survey(ctx, l, ctl.briefer(l))
 	now := time.Now()
 	ctl.record(p, now)
 

@@ -204,26 +204,17 @@ type picture struct {
 
 // survey asks every member for its report, with a briefing if brief gives one.
 func (c *Cluster) survey(ctx context.Context, l *layout, brief func(NodeID) *briefing) *picture {
-	return c.surveyBut(ctx, l, brief, nil)
-}
-
-// surveyBut takes some members to have failed already.
-func (c *Cluster) surveyBut(ctx context.Context, l *layout, brief func(NodeID) *briefing, failed map[NodeID]error) *picture {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	p := newPicture(l)
 	var ids []NodeID
 	for _, m := range l.Nodes {
-		if err := failed[m.ID]; err != nil {
-			p.errs[m.ID] = err
-		} else {
-			ids = append(ids, m.ID)
-		}
+		ids = append(ids, m.ID)
 	}
+	p := newPicture(l)
 	for i, result := range c.own.survey.CallEach(ctx, ids, brief) {
 		if result.Err != nil {
 			p.errs[ids[i]] = result.Err
-			c.learnOfRemoval(ctx, *l.member(ids[i]), result.Err)
+			c.learnOfRemoval(ctx, l.Nodes[i], result.Err)
 		} else {
 			p.add(ids[i], result.Resp)
 		}
