@@ -50,6 +50,9 @@ A job whose host keeps silent for a second is no longer counted, so that hosts w
 
 The price is that a queue's repos which could go on stand behind one that cannot, once 2,048 wait.
 
+A load that waited for room also woke each second, and read its state to see whether a repair needed the repo. The dispatcher meets that repair's row anyway, so it now ends the wait.
+The timers and reads were 0.6% of a small repo's cost.
+
 ## Repos of real sizes
 
 3,000 repos of 6M records cost 12.4 µs a record, of which jobs were half: packing 20%, the app and its draft 19%, the download 9%. Permits, entries and calls to the queue were each under 1%.

@@ -81,7 +81,10 @@ type Turn struct {
 func (t *Turn) Class() Class { return t.job.Class }
 
 // Yield runs wait before the turn's first request. Few other turns begin meanwhile.
-func (t *Turn) Yield(wait func() error) error { return t.job.Yield(wait) }
+// The wait's context ends if the repo comes to need a repair, and then Work must return.
+func (t *Turn) Yield(ctx context.Context, wait func(context.Context) error) error {
+	return t.job.Yield(ctx, wait)
+}
 
 // Aside runs wait, which is for the directory or a relay. Only so many turns do that at once.
 func (t *Turn) Aside(wait func()) { t.job.Aside(wait) }

@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"math/rand/v2"
-	"time"
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/hosts"
@@ -57,28 +56,12 @@ func (p hostPort) Work(ctx context.Context, host, did string, turn *hosts.Turn) 
 	}
 	// Once the host has been asked, the repo's commits wait. So backfill yields before that.
 	ctx = p.l.env.Sched.For(ctx, change.SchedClass(turn.Class()))
-	if turn.Yield(func() error { return p.l.yield(ctx, did) }) != nil {
+	if turn.Yield(ctx, func(ctx context.Context) error { return sched.Begin(ctx, p.l.log.Strain) }) != nil {
 		return
 	}
 	j := p.l.jobs.NewJob(ctx, host, did, turn)
 	defer j.Cancel()
 	p.l.work(did, job{j, make(chan struct{})}, turn)
-}
-
-// yield waits until older work leaves room for more. It gives up if the repo comes to need a repair,
-// which cannot begin while this turn lasts.
-func (l *Leader) yield(ctx context.Context, did string) error {
-	for {
-		waiting, cancel := context.WithTimeout(ctx, time.Second)
-		err := sched.Begin(waiting, l.log.Strain)
-		if cancel(); err == nil || ctx.Err() != nil {
-			return err
-		}
-		s, readErr := l.view.State(did)
-		if now, _ := s.Wanted(); readErr == nil && s.Loaded() && now == actor.Repair {
-			return err
-		}
-	}
 }
 
 // eachWanted runs step for the repos of a queue.

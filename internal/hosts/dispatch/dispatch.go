@@ -336,6 +336,7 @@ func (d *Dispatcher) claimedLocked(q *queue, l *lane, it item) bool {
 	j := d.claims[repoAtHost{q.host, it.did}]
 	if j != nil {
 		j.again[l.rows] = it.shard
+		j.giveWayLocked()
 	}
 	return j != nil
 }

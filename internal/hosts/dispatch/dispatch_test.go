@@ -240,7 +240,7 @@ func TestFewJobsStartWhileBackfillYields(t *testing.T) {
 			return false
 		}
 		started.Add(1)
-		return j.Yield(func() error { <-ctx.Done(); return ctx.Err() }) == nil
+		return j.Yield(ctx, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }) == nil
 	}, func(t *testing.T, r *rows) {
 		for i := range 1000 {
 			r.want(fmt.Sprint(i), priority.Backfill, 0, 10)

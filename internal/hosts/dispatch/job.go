@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -40,6 +41,8 @@ type Job struct {
 	since time.Time
 	asked time.Time // when it last turned to its host
 	again [priority.MuchAwaited + 1]*shard
+
+	endYield context.CancelFunc
 }
 
 func (d *Dispatcher) spawnNextLocked(p *pool, q *queue, l *lane) {
@@ -154,16 +157,30 @@ func (j *Job) Admit(backlog time.Duration) (admitted bool) {
 
 // Yield runs wait, which must come between Admit and the job's request. The job
 // keeps its slots meanwhile, so that few are waiting when the node is ready again.
-func (j *Job) Yield(wait func() error) error {
+// The wait's context ends if the repo comes to need a repair, which cannot begin while this job lasts.
+func (j *Job) Yield(ctx context.Context, wait func(context.Context) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	j.change(func(*queue) {
-		j.phase, j.since = yielding, time.Now()
+		j.phase, j.since, j.endYield = yielding, time.Now(), cancel
 		j.holdLocked(true)
+		j.giveWayLocked()
 	})
 	defer j.change(func(*queue) {
 		j.phase, j.asked, j.spent = atHost, time.Now(), j.spent+time.Since(j.since)
 		j.timer.Reset(slotGrace * time.Duration(j.holds))
+		if err != nil {
+			j.again[j.lane.rows] = j.shard // The repair's row may have been an old one.
+		}
 	})
-	return wait()
+	return wait(ctx)
+}
+
+func (j *Job) giveWayLocked() {
+	wanted := func(rows priority.Class) bool { return j.again[rows] != nil }
+	if j.phase == yielding && j.Class != priority.Repair && slices.ContainsFunc(repairRows, wanted) {
+		j.endYield()
+	}
 }
 
 // Aside runs wait, which is for another server than the job's host. A queue starts no more jobs while it has its share of such.
