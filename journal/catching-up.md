@@ -85,3 +85,30 @@ After one restore, 442,000 commits took 245 s and 430 connections. Whether a sha
 ring's head, which is zero until a live frame comes. So no shard was on any other's way, and each cut the connection after half a second.
 An unknown head now counts as far. In `BenchmarkCatchUpOnAQuietStream`, 14 to 15 connections became 2 to 4, and 7.9 to 8.0 s became 7.1 to 7.7 s, which is what
 its shards need for their work. That benchmark shows the turns but not the 245 s, and the restore itself was not run again.
+
+## The hold leaked under overload
+
+**Problem.** In `ramp.toml` on separate machines, each node took in 230 to 380 MB/s and used 70, and goodput fell from 30,000 commits/s to 17,000. Moves of leads were blamed. But it began while no lead moved:
+one node's status showed 30 replays of each relay, beside live connections that read on.
+
+**Cause.** A hold does not wait for a shard that has not taken a batch for 3 s. With 25 shards and three relays, a batch of 256 frames lasts 2.3 s on average. So working shards counted as stopped, and fell out of the ring.
+The replay then split them further. It leaves a shard behind that keeps others idle while they lose time, and under overload they always lose time, and the coldest shard is always idle. The groups took turns, and each read the whole stream.
+
+| Option | Verdict |
+|---|---|
+| Longer patience, or smaller batches | Not built. It moves the limit, and leaves the replay's rule. |
+| A larger ring | Not built. It costs memory just when the node is short of everything, and only delays this. |
+| Ask the node whether most of its shards are working through late events | Chosen. Leaving one behind gains the others nothing then. If a stuck shard starves them, they run out of work, and the old rules apply again. |
+
+It does not apply on a node that reads for others, whose shards may have room.
+
+Three nodes of one core were offered 24,000 commits/s for 25 s, and then 3,000. One run each, on a crowded machine, with only this switched:
+
+| | Without | With |
+|---|---|---|
+| Replays before the first move for relief | 20 | 0 |
+| A node's intake meanwhile | up to 273 MB/s | up to 121 MB/s, nearly all from the live connection |
+| Commits applied in a second, while behind | 4,600 to 10,000 | 7,600 to 12,100 |
+| Greatest lag | 81 s | 47 s |
+
+In the first run one node also lost all its leads early, and got them back slowly, which is part of that difference.

@@ -39,3 +39,36 @@ and for those last 12 s the cluster applies 65% of its best. A slow node also ne
 **Not built:** a handoff that first lets the shard's open downloads end.
 
 **A node that stays slow** looked calm once it had few leads, and got them all back. It now stays relieved while those that it had would fill its cores ([the test](finds/growth-scheduler.md)).
+
+## Replaced again: as many leads as the deficit needs
+
+**Problem.** On separate machines, some of which lost three of their eight cores, capacity was in the wrong place. In `ramp.toml` a slow node kept 24 leads for a minute, and then gave up one in 3 s. Lag reached 118 s.
+A drain gave 49 s, since its leads went to the node with the fewest, which was the slow one. Loads counted as busy cores, so no loading node took a lead. After a burst, leads stayed at 14, 34 and 16 for good.
+
+| Question | Options | Choice |
+|---|---|---|
+| How many leads? | One at a time; always half; by the node's speed | By speed. The growth of its backlog says how many seconds of the stream it does in a second. It keeps what would let it catch up in 5 s. Half would punish a node that is 5% short. |
+| Which? | The late ones; those on time | Those on time. They take no backlog along, and the late ones have their frames in this node's ring. |
+| How many may a node take? | Its use over its leads; the giver's cost of a lead | The smaller cost. The first alone charges a follower's work to its few leads: a node with none took 1, 2, 3, 4, 5 and 7 in 40 s, each with a replay of its own. |
+| May the last lead go? | No, since it may be the shard that is too heavy; yes | Yes, until a second node has failed with that shard alone. A node of one core with a third of its time cannot even follow, and its one lead was 17 s late. |
+| What of a slow node whose commits are on time? | Nothing; weigh leads by a measured speed; let idle nodes take work | Let them take it. The scheduler gives commits the cores, so only its loads crawl. It gives up a third of its leads once they have waited for cores for 5 s, if others have cores idle. |
+| When do leads return? | All at once, if the old number would fit; by steps | By steps of four, while they fit. Scaling a node's use by its old leads counts a follower's work many times, so a node that had stalled once never got them back. |
+| Who takes a lead for balance? | A node that has answered for a second; one that would serve it at once | The second. No event or unapplied entry has waited there for half a second, and its stream is not behind the shards' cursors. |
+
+While all nodes fall behind together, the first to pass 1.5 s would hand leads to one at 0.8 s. That was seed 63200501 of `TestAllNodesBehindSeeds`. A taker's longest wait must now be under a fifth of the giver's.
+
+**Results.**
+
+| Test | Before | After |
+|---|---|---|
+| `TestSlowNodeSeeds` 1 to 6, the greatest lag | 3.9, 3.9, 16, 16, 19 and 20 s | 1.4 to 4.3 s |
+| `ramp.toml` on separate machines, once each, with other work on CPU between them | Leads 15, 25, 24; lag 118 s | Leads 33, 21, 10, in the order of the machines' speeds; lag 47 s |
+
+**Wrong guesses.**
+
+- **That a paused node slows every round of the controller to 1.5 s.** Calls to silent nodes were made apart, and that landed before its test was seen to pass without it. The transport already fails such calls at once, from the second on. It was reverted.
+- **That a new leader's start is what makes a move dear.** By reading, it scans at most 4,096 rows. The cost was the replay, and only once the ring has lost the frames.
+- **That Go's count of idle time would show a stopped process as full.** It would, but it is only renewed at each collection.
+
+**Left.** A move still breaks off the shard's downloads. An election, and an unfit node's own handover, do not know which nodes are slow; relief corrects that about 2 s later.
+Nodes that share full cores see no room on each other, and trade no leads.
