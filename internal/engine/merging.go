@@ -32,6 +32,7 @@ func (n *Node) newMerger() *layers.Merger {
 		DB: n.db, FS: n.tablesFS(), Dir: filepath.Join(n.env.TempDir, "merges"),
 		Sched: n.env.Sched, Date: n.env.Wall.Witnessed,
 		Index: n.index, Reserve: replica.Reserve, Indexing: func() bool { return n.cluster.ActiveVersion() >= version.Seventh },
+		Spared:         func() bool { return n.cluster.Spared() },
 		Packing:        func() bool { return n.cluster.ActiveVersion() >= version.Eighth },
 		OnIndexFailure: func(err error) { n.cfg.Logger.Warn("could not write the node's index, and will try again", "err", err) },
 		Hold:           func(s store.Shard) (layers.Guard, error) { return n.cluster.Replicas().Hold(uint16(s)) },

@@ -29,6 +29,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/pebbledb"
 	"github.com/larkfeed/atmirror/internal/store/storetest"
+	"github.com/larkfeed/atmirror/internal/syncx"
 )
 
 var indexSeeds = flag.Int("index-seeds", 6, "how many seeds the model test of the index tries")
@@ -43,6 +44,7 @@ type testNode struct {
 	moments *Moments
 	shards  []*AppModel
 	wipes   [71]atomic.Int32
+	guarded [71]syncx.LongMutex
 	damaged atomic.Int32
 	onSync  atomic.Pointer[func()]
 }
@@ -96,6 +98,8 @@ func (n *testNode) hold(s store.Shard) (Guard, error) {
 	}
 	held := n.wipes[s].Load()
 	return func(fn func() error) error {
+		n.guarded[s].Lock()
+		defer n.guarded[s].Unlock()
 		if n.wipes[s].Load() != held {
 			return errReplaced
 		}

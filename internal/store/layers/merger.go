@@ -58,6 +58,8 @@ type Merger struct {
 	// Index, if set, takes the shards' layers while Indexing reports true.
 	Index    *Index
 	Indexing func() bool
+	// Spared, if set, reports whether other nodes do this one's work where they can.
+	Spared func() bool
 	// Packing, if set, reports whether merged layers may have packed blocks. Snapshots and backups carry them to other nodes.
 	Packing func() bool
 	// Reserve, if set, is the free space that the index leaves alone.
@@ -346,6 +348,7 @@ func (m *Merger) plan(workerPools []*workerPool, start func(job, func(context.Co
 	})
 	slices.SortStableFunc(candidates, func(a, b *candidate) int { return len(b.layers) - len(a.layers) })
 	room := m.roomLeft()
+	m.pace.putOffIf(m.Spared != nil && m.Spared(), status.Behind, candidates)
 	taking := m.indexing() && m.pace.due(candidates)
 	if taking && !m.indexFits() {
 		m.stall(errNoRoom)

@@ -17,13 +17,15 @@ const (
 	takingBytes, largeTakingBytes = 256 << 20, 1 << 30
 	// A load is under way for loadingFor after a tick has brought loadingBytes of layers. The index is unread once no reader has come for unreadAfter.
 	loadingBytes, loadingFor, unreadAfter = 1 << 20, 3 * time.Second, 10 * time.Second
+	// No layer's taking is put off for longer than mostPutOff, since the rewrite that takes its deletions off the disk waits for that.
+	mostPutOff = 24 * time.Hour
 )
 
 // takingPace says when layers are taken. As a rule that is at each tick, so that reads find few outside the index.
 // But during a load that nobody reads, takings wait until they are full. That spares each row a merge of runs.
 type takingPace struct {
 	ticked           bool // since the last plan
-	waiting          bool
+	waiting, putOff  bool
 	backlog          int64 // its bytes at the last tick, less what has been taken since
 	readAt, loadedAt time.Time
 }
@@ -52,9 +54,17 @@ func (p *takingPace) tick(x *Index, candidates []*candidate) {
 	p.ticked, p.waiting, p.backlog = true, time.Since(p.loadedAt) < loadingFor && time.Since(p.readAt) >= unreadAfter && !erasing, bytes
 }
 
+// putOffIf stops the takings once a spared node's merges have held up the cluster's loads, until it is spared no longer.
+// The index is over half of those merges. Its readers then look in the newer layers themselves.
+func (p *takingPace) putOffIf(spared, behind bool, candidates []*candidate) {
+	p.putOff = spared && (behind || p.putOff) && !slices.ContainsFunc(candidates, func(c *candidate) bool {
+		return c.pressed || slices.ContainsFunc(c.layers[c.covered:], func(l Layer) bool { return l.since.Add(mostPutOff) <= c.now })
+	})
+}
+
 func (p *takingPace) due(candidates []*candidate) bool {
 	layers, bytes := backlogOf(candidates)
-	return p.ticked && !p.waiting || layers >= mostTaken || bytes >= takingBytes
+	return !p.putOff && (p.ticked && !p.waiting || layers >= mostTaken || bytes >= takingBytes)
 }
 
 // taking makes the index's newest run of the next layers of some shards, and adds those to their covers.
