@@ -14,8 +14,8 @@ import (
 func noStrain() string { return "" }
 
 // partsThatFit counts how many of 64 KB may be in the log at once.
-func (n *node) partsThatFit(c Class) (parts int) {
-	ctx, cancel := context.WithTimeout(n.For(n.ctx, c), time.Second)
+func (n *node) partsThatFit() (parts int) {
+	ctx, cancel := context.WithTimeout(n.For(n.ctx, Load), time.Second)
 	defer cancel()
 	for ; ; parts++ {
 		release, err := Propose(ctx, noStrain, 0, 64<<10)
@@ -28,13 +28,13 @@ func (n *node) partsThatFit(c Class) (parts int) {
 
 func TestLessGoesIntoTheLogWhileFlushesLag(t *testing.T) {
 	onNode(t, true, func(n *node) {
-		require.Equal(n.t, 81, n.partsThatFit(Load))
+		require.Equal(n.t, 81, n.partsThatFit())
 		n.FlushesLag(true)
-		require.Equal(n.t, 20, n.partsThatFit(Load))
+		require.Equal(n.t, 20, n.partsThatFit())
 		n.FlushesLag(false)
-		require.Equal(n.t, 81, n.partsThatFit(Load), "the room is back at once")
+		require.Equal(n.t, 81, n.partsThatFit(), "the room is back at once")
 	})
-	onNode(t, false, func(n *node) { require.Equal(n.t, 244, n.partsThatFit(Load)) })
+	onNode(t, false, func(n *node) { require.Equal(n.t, 244, n.partsThatFit()) })
 }
 
 // entryTime is how long a part stays in the log.
@@ -99,7 +99,7 @@ func TestAClaimThatIsGivenUpHoldsNobodyUp(t *testing.T) {
 			assert.ErrorIs(n.t, err, context.DeadlineExceeded)
 		})
 		time.Sleep(time.Millisecond)
-		require.Equal(n.t, 81, n.partsThatFit(Load))
+		require.Equal(n.t, 81, n.partsThatFit())
 	})
 }
 
