@@ -61,6 +61,7 @@ type group struct {
 	written       raftlog.HardState // the last hard state given to the log
 	writes        uint64            // given to the log so far
 	writing       int               // writes that the log has not finished
+	lastWrite     *pb.Message       // the newest of those
 	last          raftlog.Position  // the end of the log, written or not
 	role          raft.StateType
 	leader        uint64
@@ -184,7 +185,7 @@ func (g *group) reload(change func()) {
 	g.mu.Lock()
 	g.mailbox.results = nil
 	g.mu.Unlock()
-	g.writing = 0
+	g.writing, g.lastWrite = 0, nil
 	change()
 	must(g.load())
 }
@@ -279,7 +280,9 @@ func (g *group) readMail() {
 	g.mu.Unlock()
 	for _, m := range box.results {
 		if m.GetType() == pb.MsgStorageAppend {
-			g.writing--
+			if g.writing--; g.writing == 0 {
+				g.lastWrite = nil
+			}
 		} else {
 			g.noteApplied(m.Entries[len(m.Entries)-1])
 		}
@@ -383,14 +386,14 @@ func (g *group) write(m *pb.Message) {
 		// A new commit index alone is not worth a sync.
 		if g.writing == 0 {
 			g.deliver(m.Responses)
-			return
-		} else if len(m.Responses) == 0 {
-			return
+		} else {
+			g.lastWrite.Responses = append(g.lastWrite.Responses, m.Responses...)
 		}
+		return
 	}
 	g.writes++
 	g.writing++
-	g.written = g.hard
+	g.written, g.lastWrite = g.hard, m
 	if done := func() { g.finished(m) }; g.leading() && len(g.members.Voters) > 1 {
 		g.log.AppendLed(g.hard, m.Entries, done)
 	} else {
