@@ -198,20 +198,22 @@ func (box *outbox) discard() {
 func (p *peer) run(lane Lane) {
 	h, box := p.host, &p.lanes[lane]
 	// While many groups speak at the same moments, the first message waits for the others.
-	crowded, sentAt := false, time.Time{}
+	var crowd syncx.Crowd
+	var sentAt time.Time
 	for {
 		select {
 		case <-box.wake:
 		case <-h.ctx.Done():
 			return
 		}
-		if crowded && box.mayWait() && (lane != LaneControl || !p.probes.wanted.Load()) {
+		if crowd.Expected() && box.mayWait() && (lane != LaneControl || !p.probes.wanted.Load()) {
 			time.Sleep(h.pause())
 			box.wake.Lower()
 		}
 		messages, more := box.take()
 		if len(messages) > 0 {
-			crowded, sentAt = len(messages) > 2 || time.Since(sentAt) < h.pause(), time.Now()
+			crowd.Note(len(messages) > 2 || time.Since(sentAt) < h.pause())
+			sentAt = time.Now()
 		}
 		if lane == LaneControl {
 			messages = p.withProbe(messages)
