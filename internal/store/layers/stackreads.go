@@ -22,6 +22,8 @@ type knownRows struct {
 	// Every layer after the first listed is one repo's stage, which no other repo reads. lacks has each such repo's last.
 	listed uint64
 	lacks  map[uint32]uint64
+	// bundled has those of closed that earlier leads left unsorted, once they have been read.
+	bundled map[layerID]bundles
 	// recent has the present values of keys that were lately written or sought, and recentRepos at least their repos.
 	recent      *store.RowCache
 	recentRepos roaring.Bitmap
@@ -96,7 +98,7 @@ func (n *knownRows) setHead(head layerHead, repo uint32) {
 	if repo != 0 && len(n.lacks) < mostLacking {
 		n.lacks[repo] = head.published
 	} else {
-		n.closed, n.listed, n.lacks = nil, head.published, map[uint32]uint64{}
+		n.closed, n.listed, n.lacks, n.bundled = nil, head.published, map[uint32]uint64{}, map[layerID]bundles{}
 	}
 	if n.head = head; n.recent != nil {
 		n.recent.Expire()
@@ -143,7 +145,10 @@ func (s *Stack) Private(v store.View, k []byte) (value []byte, known bool) {
 			continue
 		}
 		one[0] = closed[i]
-		if l := &one[0]; (!l.inBlocks() || r.summary(l).mayHave(k)) && r.mayHold(l, repo) {
+		l := &one[0]
+		if b := n.bundlesOf(&r, l.layerID); b.index != nil {
+			b.find([][]byte{k}, func(_ int, row kv.Row) { value, found = row.CopyValue(), true })
+		} else if (!l.inBlocks() || r.summary(l).mayHave(k)) && r.mayHold(l, repo) {
 			sought = true
 			if value, found = r.newest(one, k); !found && !r.isStillStored(l) {
 				r.fail(errInputsGone)
@@ -158,6 +163,24 @@ func (s *Stack) Private(v store.View, k []byte) (value []byte, known bool) {
 		}
 	}
 	return value, known
+}
+
+// bundlesOf has no index unless the closed layer is in bundles, and was found. Such a layer has no filter, and
+// each move of a lead leaves one. Until it was merged, every read of a new key would seek its newest bundle.
+func (n *knownRows) bundlesOf(r *AppRows, l layerID) bundles {
+	if l.tag != kv.TagOpened {
+		return bundles{}
+	}
+	n.mu.Lock()
+	b, known := n.bundled[l]
+	n.mu.Unlock()
+	if !known {
+		b, _ = r.readBundles(l)
+		n.mu.Lock()
+		n.bundled[l] = b
+		n.mu.Unlock()
+	}
+	return b
 }
 
 // isStillStored follows a search of the layer. A merge deletes all of one at once.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
 	"github.com/larkfeed/atmirror/internal/store/storetest"
 )
@@ -70,6 +71,26 @@ func TestOtherReposStagesDoNotStopALeadersQuickReads(t *testing.T) {
 			m.Stack.Learn(before)
 			require.True(t, isQuick(1))
 			require.False(t, isQuick(loaded), "the list lacks its stage")
+		}
+	})
+}
+
+func TestALeaderSeeksItsPredecessorsBundlesOnlyOnce(t *testing.T) {
+	storetest.EachSeed(t, 1, func(t *testing.T, d *storetest.Disk) {
+		m, space := NewAppModel(d).Lead(), Space{testApps[0], 1}
+		c := m.Begin(space.Repo)
+		c.Put(space, []byte("written"), []byte("v"))
+		c.Publish()
+		r, err := OpenAppRows(m.Lead().View)
+		require.NoError(t, err)
+		m.Stack.Learn(r)
+		require.NoError(t, r.Close())
+		_, known := m.Stack.Private(m.View, space.private(nil, []byte("first")))
+		require.True(t, known)
+		for name, want := range map[string][]byte{"written": []byte("v"), "never": nil} {
+			value, known := m.Stack.Private(store.View{Shard: m.Shard}, space.private(nil, []byte(name))) // It has no store to read.
+			require.True(t, known)
+			require.Equal(t, want, value)
 		}
 	})
 }
