@@ -36,7 +36,17 @@ With 60 hot repos they gain nothing: 1.93 signatures against 1.82 and 1.92. Two 
 **Huge pages** were tried four times before and called noise. They were: 15 µs do not show in a total. Pebble takes a memtable from `calloc`, and the linker's `--wrap` sends that to a function which advises the kernel.
 Defining `calloc` ourselves would have broken a preloaded allocator. Where memory is fragmented, the kernel may compact it while a new memtable is first filled. That was not measured.
 
-**The shared sync** should leave one sync in a beat where there are two. Three nodes on four cores are too far out of step to show it, and it gained only 2 to 4 µs there.
+**Syncs.** A beat needs one, and had three. A trace of each sync showed two more causes. The news of a commit cost a follower an empty sync if its last write was unfinished, which was 6% of them.
+And one straggler made the log and the lanes forget their crowd, so the next beat's first entry went alone. At 1,500 commits/s on a disk in memory, one run each:
+
+| | Syncs a second | The log, µs | From reading to applying |
+|---|---|---|---|
+| As it was | 140 | 38 | 14 ms |
+| A leader's writes wait | 109 | 32 | 13 ms |
+| No empty syncs, and a crowd is remembered for four batches; not run apart | 80 | 27 | 13 ms |
+
+**A moved lead** leaves its open layer unsorted and without a filter. Under overload on three machines such layers were not merged, and seeking them took 20 of the 218 µs of a commit's turn.
+The new leader now keeps their index at hand. That was not timed again.
 
 **Quick reads during a load.** Each published stage dropped the leader's list of layers, and it took a new one only when the store had caught up, which in a backfill it never has.
 In the main job's burst the slow way took 7 of 550 hundredths of a core. Now a stage makes the list stale for its own repo alone. `cost.sh` cannot show this, and it was not timed alone.
@@ -52,6 +62,8 @@ In the main job's burst the slow way took 7 of 550 hundredths of a core. Now a s
 **Wrong guess:** that the scheduler's time follows goroutines' wake-ups. It follows threads' sleeps, and so the timers, packets and syncs of a beat.
 
 ## What is left
+
+**The aim is not reached in this model.** With the first table of changes, and the merges as they were that hour, two alternating pairs of runs gave 622 and 555 µs against the release's 535 and 518. That is 1.16 and 1.07 times.
 
 A commit makes about 165 objects and 42 KB, and no site of ours has 4% of the objects. A quarter of the bytes are frames, which every node copies, and a fifth are the entry on its way through Raft and gRPC.
 Apart from the signature and the skip list, no function of ours takes 5 µs.
