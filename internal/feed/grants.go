@@ -112,6 +112,7 @@ func (r *Reader[T]) askForRepos(l *shardFeed) {
 			return
 		}
 	}
+	l.grantTo = upTo
 	l.granted.Store(math.MaxUint64)
 	req := l.req
 	r.sub.done.Go(func() {

@@ -91,7 +91,7 @@ func TestAFirstLoadsReposShareTheirPages(t *testing.T) {
 		l.loadFor(15 * time.Second)
 		before := l.pages.Load()
 		loaded := l.loadFor(10 * time.Second)
-		require.Less(t, int(l.pages.Load()-before), len(loaded)/10)
+		require.Less(t, int(l.pages.Load()-before), len(loaded)/40)
 
 		time.Sleep(2 * time.Second)
 		for did, at := range loaded {

@@ -51,6 +51,7 @@ type shardFeed struct {
 	grant      uint32 // the size of the last one
 	grantedAt  time.Time
 	grantFrom  uint32        // the last load that had been read by then
+	grantTo    uint32        // its last load
 	grantBytes int           // read since then
 	granted    atomic.Uint64 // its position, which is above all others until that is known
 	pace       loadPace
@@ -173,6 +174,8 @@ func (r *Reader[T]) readPage(l *shardFeed, held *heldPage, ahead bool) (c Chunk[
 	if err != nil {
 		return c, err
 	}
+	// A grant is asked for at the end of the log, so the tail most likely has what follows it.
+	endsGrant := !r.sub.history && page.Path == "" && l.req.From.Loads < l.grantTo && page.Next.Loads >= l.grantTo
 	c = r.chunkOf(l, page)
 	size := 0
 	for _, item := range page.Items {
@@ -187,7 +190,7 @@ func (r *Reader[T]) readPage(l *shardFeed, held *heldPage, ahead bool) (c Chunk[
 			return c, err
 		}
 	}
-	if c.last = page.AtEnd || r.historyRead(l); c.value == nil {
+	if c.last = page.AtEnd || endsGrant || r.historyRead(l); c.value == nil {
 		return c, nil
 	} else if c.More {
 		r.sub.done.Go(func() { _, _ = c.value() })
