@@ -27,20 +27,24 @@ const (
 	// So while a shard keeps up briskLoads a second, they gather for gatherFor, and are granted together. No change of one waits for that.
 	briskLoads = 8
 	gatherFor  = 500 * time.Millisecond
+	// A long load pauses for seconds in each shard, and a grant ahead that was made meanwhile would last for hundreds of pages.
+	mostBrisk = 10
 )
 
 // loadPace follows how fast a shard downloads repos. New accounts do not count, since each should come as its first commit.
 type loadPace struct {
 	downloads uint32
 	at        time.Time
-	brisk     int // counts in a row
+	brisk     int // rises with each brisk second, and falls with each other
 }
 
 // isBrisk takes the tail's count. One burst is not enough.
 func (p *loadPace) isBrisk(downloads uint32) bool {
 	if elapsed := time.Since(p.at); elapsed >= time.Second {
-		if p.brisk++; float64(downloads-p.downloads) < briskLoads*elapsed.Seconds() {
-			p.brisk = 0
+		if float64(downloads-p.downloads) >= briskLoads*elapsed.Seconds() {
+			p.brisk = min(p.brisk+1, mostBrisk)
+		} else {
+			p.brisk = max(p.brisk-int(elapsed/time.Second), 0)
 		}
 		p.downloads, p.at = downloads, time.Now()
 	}
@@ -50,7 +54,7 @@ func (p *loadPace) isBrisk(downloads uint32) bool {
 // hasGathered reports whether a grant is due, with so many repos loaded since the last.
 func (r *Reader[T]) hasGathered(l *shardFeed, waiting uint32) bool {
 	has := l.req.From.Loads
-	return has <= l.loads && (waiting >= l.grant || time.Since(l.grantedAt) >= gatherFor || waiting > 0 && r.sub.shared.tails[l.shard].changedLoad.Load() > has)
+	return has <= l.loads && (waiting >= l.grant || time.Since(l.grantedAt) >= gatherFor || r.sub.shared.tails[l.shard].changedLoad.Load() >= has)
 }
 
 // nextGrant sizes a grant by how the last one went.
@@ -80,12 +84,12 @@ func (r *Reader[T]) futureRepos() uint32 {
 
 // askForRepos has a shard feed that is at the end of its log granted more, if it is running out.
 func (r *Reader[T]) askForRepos(l *shardFeed) {
-	has := l.req.From.Loads
+	has, gathers := l.req.From.Loads, !r.sub.history && l.pace.isBrisk(r.sub.shared.tails[l.shard].downloads.Load())
 	if r.sub.name == "" || l.req.From.Log < l.granted.Load() || has > l.loads+l.grant/2 {
 		return
 	}
 	from := min(has, l.loads)
-	waiting, gathers := l.loads-from, !r.sub.history && l.pace.isBrisk(r.sub.shared.tails[l.shard].downloads.Load())
+	waiting := l.loads - from
 	if gathers && !r.hasGathered(l, waiting) {
 		return
 	}

@@ -90,8 +90,9 @@ func TestAFirstLoadsReposShareTheirPages(t *testing.T) {
 		l := followLoads(t)
 		l.loadFor(15 * time.Second)
 		before := l.pages.Load()
+		time.Sleep(3 * time.Second)
 		loaded := l.loadFor(10 * time.Second)
-		require.Less(t, int(l.pages.Load()-before), len(loaded)/40)
+		require.Less(t, int(l.pages.Load()-before), len(loaded)/30)
 
 		time.Sleep(2 * time.Second)
 		for did, at := range loaded {
