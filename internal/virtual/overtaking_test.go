@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/testenv"
 	"github.com/larkfeed/atmirror/internal/verify/verifytest"
 )
 
@@ -35,15 +37,25 @@ func overtakingStories() (all []story) {
 			all = append(all, story{fmt.Sprint(cause.name, ", with the relay late by ", delay), func(m *mirror) { m.overtake(delay, cause.records, cause.fetch) }})
 		}
 	}
-	return all
+	return append(all, story{"a late relay has been quiet, which is an open bug", func(m *mirror) {
+		p, told := m.people[0], m.witnessLateRelay(40*time.Second)
+		m.with(func() {
+			p.SetRev(atp.RevAt(time.Now(), 0))
+			m.commit(p)
+		})
+		require.NoError(m.t, m.node.Resync(m.ctx, p.DID))
+		m.converge()
+		testenv.ExpectFailure(m.t, func(t assert.TestingT) { assert.True(t, told(p.Head().Rev)) })
+	}})
 }
 
-func (m *mirror) overtake(delay time.Duration, records int64, fetch func(*mirror) error) {
+// witnessLateRelay loads the mirror from one, and notes the commits of the first account that an app is given.
+func (m *mirror) witnessLateRelay(delay time.Duration) (told func(atp.Rev) bool) {
 	p := m.people[0]
-	var told sync.Map
+	var revs sync.Map
 	m.cfg.Apps = []app.Config{{Name: "witness", Version: 1, App: app.Func(func(_ context.Context, c *app.Change, _ *app.Batch) error {
 		if c.DID == p.DID && c.Kind == app.Commit {
-			told.Store(c.Rev, true)
+			revs.Store(c.Rev, true)
 		}
 		return nil
 	})}}
@@ -52,6 +64,11 @@ func (m *mirror) overtake(delay time.Duration, records int64, fetch func(*mirror
 	}
 	m.follow(m.lateRelay(func() time.Duration { return delay }))
 	m.load()
+	return func(rev atp.Rev) bool { _, ok := revs.Load(rev); return ok }
+}
+
+func (m *mirror) overtake(delay time.Duration, records int64, fetch func(*mirror) error) {
+	p, told := m.people[0], m.witnessLateRelay(delay)
 	require.NoError(m.t, m.node.SetCollections(m.ctx, []string{"app.test.note"}))
 	commit := func(collection string, people ...*person) {
 		for _, each := range people {
@@ -84,7 +101,6 @@ func (m *mirror) overtake(delay time.Duration, records int64, fetch func(*mirror
 	})
 	m.converge()
 	for i, rev := range made {
-		_, ok := told.Load(rev)
-		require.True(m.t, ok, "commit %d was skipped", i)
+		require.True(m.t, told(rev), "commit %d was skipped", i)
 	}
 }

@@ -10,7 +10,7 @@
 
 **Cost.** Such a download keeps its slot for as long as the relay is late, and six minutes at most. That slows a change of collections while a relay is late. An idle repo does not wait.
 
-**Test.** `virtual.TestAFetchOfAHealthyRepoPassesOverNoCommit`: five of its six stories fail without the fix.
+**Test.** `virtual.TestAFetchOfAHealthyRepoPassesOverNoCommit`: five of its first six stories fail without the fix. Its seventh, and `actor.TestCommitsThatWaitForAnAppAreNotFolded`, are expected to fail, and show what is left.
 
 ## What is left of fold-1
 
