@@ -25,13 +25,31 @@ The limit fell whenever one goroutine in a hundred waited 2 ms. At a limit of 2 
 | The queues are heaps. | A waiter that joins or gives up no longer moves or searches the whole queue. Not timed. |
 | A step costs its time, up to 10 ms, less the waits that `Idled` is told of. | In the model, steps of 3 ms get their floor, and not three times that. |
 | The floors are a quarter of the real cores. | Under a backlog, bulk work took up to 0.89 of 8 cores on 39da95b2. So the gain is small there, and large on two cores. Not measured alone. |
-| The limit falls from a wait of 20 ms. | See the runs below. |
+| The limit falls from a wait of 20 ms. | See below. |
 | Merges have all cores but one, unless commits are late. | It replaces their bypass, for a slow node whose merges hold up all loads. Not measured alone. |
 | A follower sees in the headers that it applies that commits flow. | A node that leads nothing has a limit at all. It decodes four headers a second for each shard. |
 | A live task costs its time, up to 100 ms. | In the model, commits keep their share of the pool beside pages of 16 ms. |
 | Matching rows take steps, and `Crowded` is gone. | None that could be measured. See the flood. |
 
 Wall time overcharges a step that waits for the disk. A thread's CPU clock would not, but a goroutine changes threads, and virtual runs would no longer repeat. It was not built.
+
+## The limit
+
+One node on 3 cores of a crowded machine loaded repos of real sizes beside 1,000 and then 3,000 commits/s. The builds alternated, and differed in this constant alone. Their least limit was still 1.
+
+| The limit falls from | Thousand records/s beside the stream | p99 lag, worst 10 s |
+|---|---|---|
+| 2 ms | 57; 34; 34 | 0.06; 0.08; 0.08 s |
+| 20 ms | 94; 50; 79 | 0.07; 0.19; 0.08 s |
+
+**A limit of 1 deals almost nothing.** The thread that Go wakes beside the dealer looks for work, and the runtime counts it as running. That is by reading, and explains the 2 ms row too. Large floors had hidden it, and the small ones all but stopped a load on two cores.
+Small repos beside 800 commits/s, on one node of 2 cores:
+
+| Variant | Records/s beside the stream | p99 lag |
+|---|---|---|
+| Small floors, a limit of 1 | 190; 200 | 0.07; 0.05 s |
+| Floors eight times as large unless commits are late | 1,300; 1,900 | 0.09; 0.05 s |
+| **Small floors, a limit of 2** | 9,500; 8,300 | 0.05; 0.07 s |
 
 ## Reads cannot have a small floor
 

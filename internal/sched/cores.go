@@ -110,8 +110,11 @@ func (q *waiters) Pop() any {
 
 func newCores(p probe, flowing func(time.Time) bool) *cores {
 	count := float64(p.cores())
-	return &cores{count: count, probe: p, flowing: flowing, limit: max(1, count*3/4), steeredAt: time.Now()}
+	return &cores{count: count, probe: p, flowing: flowing, limit: max(count*3/4, leastLimit(count)), steeredAt: time.Now()}
 }
+
+// leastLimit allows for the thread that Go wakes beside the one that deals. It looks for work, and counts as busy meanwhile.
+func leastLimit(count float64) float64 { return min(2, count) }
 
 // take pays what is owed for the last step, and waits for another.
 func (c *cores) take(ctx context.Context, t *task, held func() bool, owes time.Duration) error {
@@ -306,7 +309,7 @@ func (c *cores) steerLocked(now time.Time) {
 		c.limit += c.count / 16
 	}
 	// The network is polled at once only while a core is idle.
-	c.limit = max(min(c.limit, c.count-1), c.count/4, 1)
+	c.limit = max(min(c.limit, c.count-1), c.count/4, leastLimit(c.count))
 }
 
 func (c *cores) state() State {

@@ -209,6 +209,15 @@ func TestTheLimitFollowsAQuotaThatChanges(t *testing.T) {
 	})
 }
 
+func TestANodeOfTwoCoresLoadsThoughAThreadLooksForWork(t *testing.T) {
+	onNode(t, true, func(n *node) {
+		n.lost.Store(testCores - 2)
+		n.live.Store(1)
+		n.flood(Load)
+		require.InDelta(n.t, 1, n.flood(Load)[Load], 0.1)
+	})
+}
+
 func TestShortReadsPayOnlyForTheirTime(t *testing.T) {
 	onNode(t, true, func(n *node) {
 		n.live.Store(100)
