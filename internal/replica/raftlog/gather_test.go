@@ -22,6 +22,8 @@ func TestALeadersWritesShareTheSyncOfThoseThatItFollows(t *testing.T) {
 			l.Group(1).Write(HardState{Term: 1})
 			l.Group(2).Write(HardState{Term: 1}) // Two at one moment make it crowded.
 			time.Sleep(time.Second)
+			l.Group(3).Write(HardState{Term: 1}) // A straggler does not end that.
+			time.Sleep(time.Second)
 
 			began, before, took := time.Now(), Syncs(fs, "log"), make(chan time.Duration, 2)
 			done := func() { took <- time.Since(began) }

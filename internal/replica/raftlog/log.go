@@ -223,9 +223,10 @@ func (l *Log) run() {
 	defer close(l.closed)
 	defer l.remover.close()
 	var writes []write
-	crowded, last := false, time.Time{}
+	var crowd syncx.Crowd
+	var last time.Time
 	for range l.wake {
-		if crowded {
+		if crowd.Expected() {
 			l.gather()
 		}
 		l.mu.Lock()
@@ -255,7 +256,8 @@ func (l *Log) run() {
 		}
 		l.busy.Store(0)
 		if len(writes) > 0 {
-			crowded, last = len(writes) > 1 || waited.Sub(last) < l.opts.Pause, began
+			crowd.Note(len(writes) > 1 || waited.Sub(last) < l.opts.Pause)
+			last = began
 		}
 	}
 }
