@@ -111,7 +111,7 @@ func (n *Node) watchWork() {
 		n.work.age.Store(int64(max(age, time.Since(timelyAt))))
 		n.work.standstill.Store(int64(standstill))
 		n.work.lagging.Store(lagging)
-		n.gaugeLateness(&gauge, max(age, 0))
+		n.gaugeLateness(&gauge)
 	}
 }
 
