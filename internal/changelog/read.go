@@ -125,7 +125,7 @@ func Read(v store.View, log store.ChangeLog, req Request) (_ Page, err error) {
 	if err := r.begin(); err != nil {
 		return Page{}, err
 	}
-	header, err := v.Header()
+	header, err := v.LogHeader()
 	if err != nil {
 		return Page{}, err
 	}

@@ -33,7 +33,7 @@ func RecentTail(recent *store.RecentChanges, after uint64) (Tail, bool) {
 	if !ok {
 		return Tail{}, false
 	}
-	t := beginTail(h.Changes, h.Erasures, after)
+	t := beginTail(h, after)
 	for i := 0; i < len(rows) && t.After < t.Log.Head; i++ {
 		t.Rows = append(slices.Grow(t.Rows, len(rows)-i), Row{At: rows[i].At, Data: rows[i].Data})
 	}
@@ -41,8 +41,9 @@ func RecentTail(recent *store.RecentChanges, after uint64) (Tail, bool) {
 }
 
 // beginTail lacks the rows, unless it ends where it begins.
-func beginTail(log store.ChangeLog, erasures uint32, after uint64) Tail {
-	t := Tail{After: after, Log: log, Erasures: erasures}
+func beginTail(h store.LogHeader, after uint64) Tail {
+	log := &h.Changes
+	t := Tail{After: after, Log: *log, Erasures: h.Erasures}
 	t.Log.Hidden = max(t.Log.Hidden, 1) // For [ShowsHidingsAfter].
 	if after == 0 || after < max(log.Start, log.SetAside) {
 		t.After = log.Head
@@ -54,8 +55,8 @@ func beginTail(log store.ChangeLog, erasures uint32, after uint64) Tail {
 // ReadTail returns the next rows after a position. It starts at the end if the log does not reach back that far,
 // or may lack entries there that some consumer needs.
 func ReadTail(v store.View, after uint64) (Tail, error) {
-	h, err := v.Header()
-	t := beginTail(h.Changes, h.Erasures, after)
+	h, err := v.LogHeader()
+	t := beginTail(h, after)
 	if t.After == t.Log.Head || err != nil {
 		return t, err
 	}

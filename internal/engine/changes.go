@@ -124,7 +124,7 @@ func (n *Node) readChanges(ctx context.Context, s int, req changelog.Request) (p
 	}
 	current := false
 	read := func(v store.View) error {
-		h, err := v.Header()
+		h, err := v.LogHeader()
 		if err != nil {
 			return err
 		} else if !current && h.Changes.Head < max(req.Seen, req.From.Log) {
@@ -149,7 +149,7 @@ func (n *Node) readNews(ctx context.Context, s int, req changelog.Request) (page
 			return err
 		}
 		defer n.calls.newsTurns.Release(1)
-		h, err := v.Header()
+		h, err := v.LogHeader()
 		if err == nil {
 			page, err = n.readPage(v, h.Changes, req)
 		}

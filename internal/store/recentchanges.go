@@ -9,10 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/larkfeed/atmirror/internal/store/internal/kv"
-	"github.com/larkfeed/atmirror/internal/version"
 )
 
 const (
@@ -27,12 +25,6 @@ const (
 type ChangeRow struct {
 	At   uint64
 	Data []byte
-}
-
-// LogHeader is what a follower of the change log needs of the [Header].
-type LogHeader struct {
-	Changes  ChangeLog
-	Erasures uint32
 }
 
 // RecentChanges takes the end of one shard's change log from the batches that its replica commits, for as long as somebody
@@ -69,9 +61,7 @@ func (r *RecentChanges) Wrote(s Shard, batch []byte) {
 	}
 	header := r.takeRowsLocked(s, batch)
 	if header != nil {
-		var h Header
-		err := cbor.Unmarshal(header, &h)
-		if r.header = (LogHeader{h.Changes, h.Erasures}); err != nil || h.Format > version.Newest {
+		if !r.header.decode(header) {
 			r.known = false // The store's reader says what is wrong.
 		} else if !r.known {
 			r.known, r.after, r.rows, r.bytes = true, r.header.Changes.Head, nil, 0
