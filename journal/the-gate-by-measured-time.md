@@ -42,6 +42,9 @@ One node on 3 cores of a crowded machine loaded repos of real sizes beside 1,000
 | 2 ms | 57; 34; 34 | 0.06; 0.08; 0.08 s |
 | 20 ms | 94; 50; 79 | 0.07; 0.19; 0.08 s |
 
+In the main job on 5f3677dc, which has many other changes too, the median limit was 7 on all three nodes, and never 2. Steps had 1.5 to 1.9 cores, and the gate itself took 0.2% of a node's CPU.
+Two cores stayed idle beside the stream, against about 1.5 without one, when the limit is twice the cores. So the gate now explains about half a core of that.
+
 **A limit of 1 deals almost nothing.** The thread that Go wakes beside the dealer looks for work, and the runtime counts it as running. That is by reading, and explains the 2 ms row too. Large floors had hidden it, and the small ones all but stopped a load on two cores.
 Small repos beside 800 commits/s, on one node of 2 cores:
 
@@ -49,7 +52,7 @@ Small repos beside 800 commits/s, on one node of 2 cores:
 |---|---|---|
 | Small floors, a limit of 1 | 190; 200 | 0.07; 0.05 s |
 | Floors eight times as large unless commits are late | 1,300; 1,900 | 0.09; 0.05 s |
-| **Small floors, a limit of 2** | 9,500; 8,300 | 0.05; 0.07 s |
+| **Small floors, a limit of 2** | 9,500; 8,300; 5,100 | 0.05; 0.07; 0.07 s |
 
 ## Reads cannot have a small floor
 
@@ -59,7 +62,9 @@ One node on 3 cores of a crowded machine, with 1,000 commits/s. Each cell has al
 |---|---|---|---|
 | 1 core (39da95b2) | 47,000; 25,000 | 416; 346 | 0.13; 0.14 s |
 | 0.28 cores | 13,000 | 189 | 0.13 s |
-| 1.5 cores, and 0.28 while commits are late | 27,000 | 432 | 0.22 s |
+| 1.5 cores, and 0.28 while commits are late | 27,000; 46,000 | 432; 682 | 0.22; 0.13 s |
+
+Before the floods, one run of the first row and one of the last had a p99 of 0.5 to 0.6 s, which is untraced.
 
 We had not seen that requests fill the cores by themselves, also those that are refused. The gate takes them for live work, and starves the reads that were admitted.
 So the pool tells the gate when a commit has waited 100 ms, and only then is the floor small.
@@ -75,3 +80,5 @@ The 3.2 s of d3119853 did not show on 39da95b2: lag was 0.13 s on one node, and 
 In `ramp.toml` on 39da95b2, the pool of a node that was 10 s behind used 1.8 cores of its 7. The dumps showed up to five workers at `entry.Log.Submit`, since the oldest tasks of a backlog are all one shard's.
 [A patch](pool-by-shard.patch) gives a shard a second worker only if no other has a task. **It lost on four shared cores:** a backlog of 150,000 commits took 8.4, 9.1 and 9.2 s, against 5.8, 8.0 and 8.1.
 Rounds of eight repos had come in between, and may have taken most of the contention. Four workers may also be too few to show it.
+
+In the ramp on 5f3677dc, without the patch, nodes that were catching up had about one idle core each, and applied 22,000 to 27,000 commits/s against a best of 38,000. The patch has not run at that size, nor has `overload.toml` with any of these changes.
