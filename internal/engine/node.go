@@ -426,11 +426,6 @@ func (n *Node) Ready() error {
 	return cmp.Or(n.cluster.CanServe(), n.missingApps(), n.stalls.err(time.Now()))
 }
 
-// SafeToRestart says why no node should be stopped now, or returns nil.
-func (n *Node) SafeToRestart(ctx context.Context) error {
-	return cmp.Or(n.Ready(), n.cluster.SafeToRestart(ctx))
-}
-
 // Shards is the cluster's shard count.
 func (n *Node) Shards() int { return n.cluster.Shards() }
 

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -61,6 +62,11 @@ func (q *Service) findApp(v store.View, ref AppRef) (store.App, error) {
 	}
 	if err != nil {
 		return store.App{}, err
+	}
+	for _, a := range apps {
+		if a.Name == ref.Name && a.Version > ref.Version && !a.Consumer && !a.Dropping {
+			return store.App{}, fmt.Errorf("the mirror has gone on to version %d of app %s, and this node's program has %d%.0w", a.Version, a.Name, ref.Version, ErrLoading)
+		}
 	}
 	return store.App{}, ErrLoading
 }

@@ -40,6 +40,10 @@ func (q *Service) Apps(ctx context.Context) ([]AppVersion, error) {
 
 func (q *Service) appVersions(ctx context.Context) ([]AppVersion, error) {
 	shards, err := q.calls.apps.CallAll(ctx, none{})
+	return versionsIn(shards), err
+}
+
+func versionsIn(shards [][]appStatus) []AppVersion {
 	all := map[AppRef]AppVersion{}
 	for _, s := range slices.Concat(shards...) {
 		a := s.App
@@ -52,7 +56,9 @@ func (q *Service) appVersions(ctx context.Context) ([]AppVersion, error) {
 			v.complete++
 			v.Progress++
 		} else {
-			v.WaitingFor = cmp.Or(v.WaitingFor, a.Problem)
+			if v.WaitingFor == "" || a.Failures > 0 { // A failure outlasts any other wait.
+				v.WaitingFor = cmp.Or(a.Problem, v.WaitingFor)
+			}
 			v.Progress += min(float64(a.Scanned)/float64(max(s.Repos, 1)), 0.99)
 		}
 		if a.Mending || a.Inexact > 0 {
@@ -73,7 +79,7 @@ func (q *Service) appVersions(ctx context.Context) ([]AppVersion, error) {
 		v.Live = !v.Loading && v.building == 0 && !live[v.Name]
 		live[v.Name] = live[v.Name] || v.Live
 	}
-	return versions, err
+	return versions
 }
 
 // AwaitsPromotion reports whether the version is complete in all shards, and some have yet to be told.

@@ -3,8 +3,6 @@ package query
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/atp"
@@ -39,52 +37,6 @@ type Reader struct {
 
 // Reader returns the reader for one of this node's apps.
 func (q *Service) Reader(app string) *Reader { return &Reader{q, app} }
-
-// chosenVersion is the version of an app that reads go to. It is chosen again
-// after ChosenFor, since a newer one may be complete by then, or this one stopped.
-type chosenVersion struct {
-	ref AppRef
-	at  time.Time
-	// final is set if it is live, and this node has no newer one.
-	final bool
-}
-
-// ChosenFor is how long reads may go to a version after a newer one is complete.
-const ChosenFor = time.Second
-
-// app picks the newest version that this node has and every shard has completed.
-func (r *Reader) app(ctx context.Context) (AppRef, error) {
-	var own []AppRef
-	for _, c := range r.q.cfg.Apps {
-		if c.Name == r.name {
-			own = append(own, c)
-		}
-	}
-	if len(own) == 0 {
-		return AppRef{}, fmt.Errorf("%w app %q: this program does not have it", ErrInvalid, r.name)
-	} else if len(own) == 1 {
-		return own[0], nil // Each shard says if it is loading.
-	}
-	last, known := r.q.versions.Load(r.name)
-	if known && (last.(chosenVersion).final || time.Since(last.(chosenVersion).at) < ChosenFor) {
-		return last.(chosenVersion).ref, nil
-	}
-	if err := r.q.gate.await(ctx, r.q.allShards); err != nil {
-		return AppRef{}, err
-	}
-	versions, err := watched(ctx, r.q.gate, r.q.allShards, r.q.appVersions)
-	if err != nil {
-		return AppRef{}, err
-	}
-	for _, v := range slices.Backward(versions) {
-		if ref := (AppRef{Name: v.Name, Version: v.Version}); !v.Loading && slices.Contains(own, ref) {
-			newest := !slices.ContainsFunc(own, func(other AppRef) bool { return other.Version > ref.Version })
-			r.q.versions.Store(r.name, chosenVersion{ref, time.Now(), v.Live && newest})
-			return ref, nil
-		}
-	}
-	return AppRef{}, ErrLoading
-}
 
 // Version returns the version of the app that reads go to now.
 func (r *Reader) Version(ctx context.Context) (int, error) {

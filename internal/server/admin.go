@@ -52,7 +52,7 @@ func (s *Server) remedyRoutes() {
 	s.Mux.Handle("DELETE /v1/apps/{name}/{version}", bodiless(s.dropApp))
 
 	c := s.node.Cluster()
-	s.json("GET /v1/cluster", func(r *http.Request) (any, error) { return c.Status(r.Context()) })
+	s.json("GET /v1/cluster", func(r *http.Request) (any, error) { return s.node.ClusterStatus(r.Context()) })
 	for verb, move := range map[string]func(context.Context, string) error{"drain": c.Release, "resume": c.Resume, "remove": c.Remove} {
 		s.Mux.Handle("POST /v1/cluster/"+verb, bodiless(func(r *http.Request) (any, error) {
 			return okReply, move(r.Context(), r.URL.Query().Get("node"))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/firehose"
+	"github.com/larkfeed/atmirror/internal/shard/apps"
 )
 
 // Thresholds, in seconds.
@@ -64,6 +65,11 @@ var rules = []struct {
 	{"Unavailable", Critical, func(s *Status, raise raiser) {
 		raise(len(s.Unread) > 0, "some shards do not answer, so these could not be read: %s", strings.Join(slices.Sorted(maps.Keys(s.Unread)), ", "))
 	}},
+	{"AppFailing", Critical, func(s *Status, raise raiser) {
+		for _, a := range s.apps {
+			raise(a.Loading && strings.HasPrefix(a.WaitingFor, apps.FailedOn), "version %d of app %s cannot be built: %s", a.Version, a.Name, a.WaitingFor)
+		}
+	}},
 	{"NoSeal", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(n.Disk.Unsealed != "", "node %s keeps no seal, so its next start waits for every voter: %s", name, n.Disk.Unsealed)
 	})},
@@ -98,6 +104,10 @@ var rules = []struct {
 		for _, problem := range s.Cluster.Problems {
 			raise(true, "%s", problem)
 		}
+	}},
+	{"VersionNotRaised", Warning, func(s *Status, raise raiser) {
+		v := s.Cluster.Version
+		raise(v.Possible > v.Active, "the cluster is at version %d, and lacks the fixes of version %d, which all its nodes have", v.Active, v.Possible)
 	}},
 	{"NodesDisagree", Warning, func(s *Status, raise raiser) {
 		var told []string

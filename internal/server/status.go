@@ -109,7 +109,7 @@ func (s *Server) status(ctx context.Context) *Status {
 		err  error
 	}{
 		{name: "cluster", read: func() (err error) {
-			st.Cluster, err = s.node.Cluster().Status(ctx)
+			st.Cluster, err = s.node.ClusterStatus(ctx)
 			return err
 		}},
 		{name: "repos", read: func() error {
