@@ -54,6 +54,9 @@ func printNodes(t *table, s cluster.Status) {
 		free, note := "-", n.Error
 		if n.Health != nil {
 			free, note = humanize.Bytes(n.Health.FreeBytes), cmp.Or(n.Unfit, n.Health.Strain)
+			if len(n.Lacks) > 0 {
+				note = cmp.Or(note, "lacks "+english.WordSeries(n.Lacks, "and"))
+			}
 			if n.Distant {
 				note = cmp.Or(note, "distant")
 			}

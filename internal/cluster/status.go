@@ -47,6 +47,8 @@ type NodeStatus struct {
 	Apps            []string `json:"apps,omitempty"`
 	Replicas        int      `json:"replicas"`
 	Leads           int      `json:"leads"`
+	// Lacks names the live versions of apps for want of which it cannot lead. The engine fills it in.
+	Lacks []string `json:"lacks,omitempty"`
 	// Needed counts the groups that are not known to have a working majority without the node.
 	Needed int             `json:"needed,omitempty"`
 	Health *replica.Health `json:"health,omitempty"`

@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/cluster"
@@ -51,10 +50,10 @@ func (n *Node) statusOfPrograms(ctx context.Context) (_ cluster.Status, alone ma
 		return status, nil, nil //nolint:nilerr // The rest of the status holds.
 	}
 	zoneOfAble := map[string]string{}
-	for _, m := range up {
-		if lacked := lackedBy(m, versions); lacked != nil {
-			status.Problems = append(status.Problems, fmt.Sprintf("%s lacks %s, so it can neither lead nor answer that app's reads", m.Name, strings.Join(lacked, " and ")))
-		} else {
+	for i, m := range status.Nodes {
+		if m.Health == nil {
+			continue
+		} else if status.Nodes[i].Lacks = lackedBy(m, versions); status.Nodes[i].Lacks == nil {
 			zoneOfAble[m.Name] = m.Zone
 		}
 	}

@@ -13,7 +13,7 @@ type chosenVersion struct {
 	ref AppRef
 	at  time.Time
 	// best is set if it is live, and this node has no newer one. Only a leader with an
-	// older program can end that, which is rare, so no read waits for the next choice.
+	// older program can end that, which is rare, so while reads keep coming none waits for the next choice.
 	best bool
 }
 
@@ -39,6 +39,12 @@ func (r *Reader) app(ctx context.Context) (AppRef, error) {
 		return last.ref, nil
 	} else if !last.best {
 		return r.choose(ctx, own)
+	} else if time.Since(last.at) > 2*ChosenFor {
+		ctx, cancel := context.WithTimeout(ctx, stoppedPatience)
+		defer cancel()
+		if ref, err := r.choose(ctx, own); err == nil {
+			return ref, nil
+		}
 	}
 	if r.q.versions.CompareAndSwap(r.name, last, chosenVersion{last.ref, time.Now(), true}) {
 		r.q.rankings.keepers.Go(func() { // They end with the service.

@@ -109,6 +109,11 @@ var rules = []struct {
 		v := s.Cluster.Version
 		raise(v.Possible > v.Active, "the cluster is at version %d, and lacks the fixes of version %d, which all its nodes have", v.Active, v.Possible)
 	}},
+	{"AppMissing", Warning, func(s *Status, raise raiser) {
+		for _, n := range s.Cluster.Nodes {
+			raise(len(n.Lacks) > 0, "node %s lacks %s, so it can neither lead nor answer that app's reads", n.Name, strings.Join(n.Lacks, " and "))
+		}
+	}},
 	{"NodesDisagree", Warning, func(s *Status, raise raiser) {
 		var told []string
 		scopes := map[string]bool{}

@@ -8,7 +8,7 @@ Nodes that lacked the live version said that it was still being built. A cluster
 **Cause.** The cluster knew which node has which version, and the shards knew which version is live. Nobody put the two together.
 
 **Fix.** `engine/programs.go` does, and only while the nodes' programs differ. Status names each node that cannot lead, and counts that in `needed` and in the zones' lines.
-`AppFailing` and `VersionNotRaised` are raised, and a refused read says which version the mirror has gone on to.
+`AppFailing`, `AppMissing` and `VersionNotRaised` are raised, and a refused read says which version the mirror has gone on to.
 
 `/restartz` fails only on the node that cannot be spared. Failing on all would stop the very rollout that cures it. A script that asks the node that it has just restarted must now ask the next one.
 Nodes that lack the version stay ready, since a StatefulSet does not go on while others are not.
