@@ -26,17 +26,17 @@ func (s sighting) alike(other sighting) bool {
 }
 
 // contradicts says that s and an earlier sighting of a like limit cannot be of one count.
-func (s sighting) contradicts(previous sighting) bool {
+// Windows that end a second apart are taken to be open at once, if they are longer than overlapping.
+func (s sighting) contradicts(previous sighting, overlapping time.Duration) bool {
 	ordered := s.granted >= previous.at
-	// Over three seconds, windows that end a second apart are open at once.
-	sameWindow := s.Reset == previous.Reset || s.Window > 3*time.Second && max(s.Reset-previous.Reset, previous.Reset-s.Reset) == 1
+	sameWindow := s.Reset == previous.Reset || s.Window > overlapping && max(s.Reset-previous.Reset, previous.Reset-s.Reset) == 1
 	return s.Limit > 0 && sameWindow && (s.Remaining == previous.Remaining || ordered && s.Remaining > previous.Remaining) ||
 		previous.stillOpen(s.at) && (s.Reset > previous.Reset+1 || ordered && s.Reset < previous.Reset-1)
 }
 
 // disproves says that s and an earlier sighting on another route are of two counts with like limits.
 func (s sighting) disproves(previous sighting) bool {
-	return previous.at > 0 && s.node == previous.node && s.alike(previous) && s.contradicts(previous)
+	return previous.at > 0 && s.node == previous.node && s.alike(previous) && s.contradicts(previous, 3*time.Second)
 }
 
 // lastOfOther is the latest sighting on the route that may share a count with r.
@@ -58,7 +58,8 @@ func (h *Host) compareCounts(s, before sighting, r Report, open bool) {
 		return
 	}
 	this := &h.routes[r.Route.counted()]
-	if open && this.last.node != s.node && s.alike(this.last) && s.contradicts(this.last) {
+	// Less proof will do for nodes than for routes: a mistake here only spaces the requests evenly.
+	if open && this.last.node != s.node && s.alike(this.last) && s.contradicts(this.last, time.Second) {
 		h.buckets[h.Bucket(r.Route)].byAddress = true
 	}
 	if this.last = s; r.Route == Export {
