@@ -37,6 +37,19 @@ Two of those were waste.
 - **Planning.** Each job's end searched all pairs of layers in all shards again, for both kinds of plan at once. One search of 80 layers went from 94 to 5.7 µs, and gave the same plans for 20,000 random shards. A shard with no plan is now skipped until its next survey.
 - **Sweeps.** A stream rested by the size of its files. But a sweep also reads the packs under 1 KB, which lie among the refs, so every small repo's records went through the block cache every 10 s. Each now counts as 32 KB of files. At 25,000 small repos in a shard that is a twentieth as often.
 
+## The bytes, by cause
+
+One node in one whole run of `main-job.toml` on 5f3677dc, which has the budget and the two fixes above. It loaded 3M repos in 865 s,. A patched build counted the bytes passed to `write`.
+
+| Compactions | The log | Flushes | The index | Packs | Stages | Large merges | All |
+|---|---|---|---|---|---|---|---|
+| 23.3 GB | 15.2 | 9.9 | 8.4 | 4.8 | 3.9 | 2.5 | **68** |
+
+That is 23 KB a repo, where 39da95b2 had written 50 GB to the device for the first 1.6M. Today's device figure is about 80 GB, so 27 KB against 31. **The bytes hardly fell.**
+Strain no longer limits the load: the three nodes had one in 2 to 6% of their samples, "flushing is behind" in under 1%, and none of one node's twenty goroutine dumps had a wait for either budget.
+Planning has left the profile. But merges of layers were 7.0% late in this run, where they had been 2.6% at half the repos and half the rate, and we did not trace that.
+About 4 GB or more of the flushes were small merges' pages, in over a hundred tables for each flush. Taking those out of the memtables is the next thing to build.
+
 ## Pebble's shape
 
 We recorded every batch that one node committed in a load of 320,000 small repos, and played them into an empty store: 1.1 GB in 6.5M rows. For depth it was played four times over with other keys, with a seek and a get for each repo.
