@@ -35,6 +35,18 @@ The simulator's relay lists the oldest accounts first, and the export is read fr
 
 The reader also kept sixteen pages of 16,000 older entries in hand. New entries, which vouch for keys, queued behind those. It now keeps two.
 
+## At full size
+
+`main-job` on separate machines, one run each. The second build, 5f3677dc, has many other changes too.
+
+| | 39da95b2 | With these |
+|---|---|---|
+| The export is read | After about 700 s | After about 150 s |
+| Repos that are known at 60 s | 0.8M | 2.9M |
+| The load | 67% at 963 s | Ended at 865 s |
+
+The export still waits for the cores of the busiest node, since each deal goes to all shards. Once the traffic had ended, thousands of jobs still queued for their two questions, on nodes with 1.4 idle cores.
+
 ## The log's window
 
 A page's rows do not draw on the log's window, as a load's do. By arithmetic one deal of 16,000 entries puts 0.1 s of applying in front of live commits. Two ways to bound that were tried, with hosts that allowed few loads and 100 busy repos.
@@ -52,6 +64,8 @@ The third ran in turn with the run of 0.11 s. Its steps no longer wait for the c
 
 `main-job` has three relays with a third of the hosts each, and no takedown in their lists. Such a list might leave takedowns out, so every load asks the two relays that do not list it.
 A node has 32 questions at a relay, and in the dumps 55 to 95% of those were waiting for a permit. The permit now comes first. With one node, no network and 1,000 askers, that took 9,700 questions a second to 20,000.
+At first a question kept its permit for 0.1 s. At full size the wait for a turn was often longer, and a third of the turns were again spent on permits. It now keeps it for the permit's life.
+With a relay that took 15 ms that changed nothing (1,920 and 1,960 a second, the second with half as many waiting), and it has not run at full size.
 
 | Not built | Why not |
 |---|---|

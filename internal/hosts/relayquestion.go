@@ -21,8 +21,8 @@ const (
 	// maxQuestions is how many questions, other than a repair's, a node has at one relay at a time.
 	// Every host's first loads may want one, and thousands at once would choke its list and its stream.
 	maxQuestions = 32
-	// A permit takes longer than a prompt relay's answer. So permitsAhead times as many questions may wait for one, and keep it for permitKept.
-	permitsAhead, permitKept = 8, 100 * time.Millisecond
+	// A permit takes longer than a prompt relay's answer. So permitsAhead times as many questions may wait for one.
+	permitsAhead = 8
 )
 
 var errRelayFailing = errors.New("the relay is failing")
@@ -85,34 +85,37 @@ func (s *Service) askInTurn(ctx context.Context, v *relayView, relay, did string
 		return s.Status(ctx, c, relay, did)
 	}
 	defer c.GiveBack()
+	var life time.Duration
 	if class == Backfill { // Its permits come after those of the relay's list, however many wait.
 		if v.next.Acquire(ctx, 1) != nil {
 			return RepoStatus{}, context.Cause(ctx)
 		}
 		defer v.next.Release(1)
-		if _, err := s.Reserve(ctx, c, relay, budget.General); err != nil {
+		p, err := s.Reserve(ctx, c, relay, budget.General)
+		if err != nil {
 			return RepoStatus{}, err
 		}
+		life = p.Life()
 	}
-	if !v.awaitTurn(ctx, c) {
+	if !v.awaitTurn(ctx, c, life) {
 		return RepoStatus{}, context.Cause(ctx)
 	}
 	defer v.questions.Release(1)
 	return s.Status(ctx, c, relay, did)
 }
 
-// awaitTurn does not wait long with a permit in hand, which the host's owner counts as a request under way.
-func (v *relayView) awaitTurn(ctx context.Context, c *client.Call) bool {
+// awaitTurn gives the call's permit back at the end of its life, since the host's owner counts it as a request under way.
+func (v *relayView) awaitTurn(ctx context.Context, c *client.Call, life time.Duration) bool {
 	if v.questions.TryAcquire(1) {
 		return true
 	}
-	if c.Class == Backfill {
-		brief, cancel := context.WithTimeout(ctx, permitKept)
+	if life > 0 {
+		brief, cancel := context.WithTimeout(ctx, life)
 		defer cancel()
 		if v.questions.Acquire(brief, 1) == nil {
 			return true
 		}
-		c.GiveBack()
 	}
+	c.GiveBack()
 	return v.questions.Acquire(ctx, 1) == nil
 }
