@@ -30,6 +30,7 @@ But a queue reads its next DIDs from one shard. If those start together they sha
 The last line has two smaller changes, which were not run alone. Jobs reuse goroutines, and stacks fell from 0.63 to 0.46. A node's desks answer a message on one goroutine, and not on one each.
 
 - **A wide run costs connections,** at a host that lacks HTTP/2. A grant of 32 also makes the broker poll five times as often. So a run widens only while no other host waits.
+  Even so, with 1,000 such hosts a node keeps its limit of 4,096 idle connections, each with two goroutines. In the main job dialling was 0.7% of the CPU, and scanning all stacks 2.4%.
 - **Runs of slow jobs starve other hosts.** `TestABusyNodePrefersTheLongestWayToGo` showed it. So a run goes on only after a job that was small and prompt.
 
 ## One step
@@ -47,6 +48,9 @@ A job whose host keeps silent for a second is no longer counted, so that hosts w
 | They count as the pool's jobs | From 2,048, every host's window is one, also if none of its repos waits. |
 | They are put back, and the queue goes on | While most lack a key, each pass costs a permit and a read for every one. |
 | **They are counted apart, and stop only their own queue (kept)** | 2,048 for a pool, and one for each queue |
+
+**That alone let 7,600 wait** in the main job. A job shows that it must wait only after its permit and its step, and by then its queue had begun a whole run.
+So once one has waited, the queue's next 16 count from their start. In `TestFewJobsWaitForAServerThatIsOnlySlow` that took the most from 5,200 to 2,240. It has not run at full size.
 
 The price is that a queue's repos which could go on stand behind one that cannot, once 2,048 wait.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A repo that has its key can wait behind one of its host and class that has none.
 
-**Test.** `TestJobsThatWaitForAnotherServerAreBoundedAndHoldUpNoOtherHost`.
+**Tests.** `TestJobsThatWaitForAnotherServerAreBoundedAndHoldUpNoOtherHost`, `TestFewJobsWaitForAServerThatIsOnlySlow`.

@@ -52,6 +52,8 @@ const (
 	// Of jobs that wait aside, it may have half of the room that such leave under crowdedJobs, and at least one.
 	crowdedJobs = 2048
 	maxJobs     = 8192
+	// Once a job has waited aside, so many of its queue count as such from their start.
+	waryJobs = 16
 
 	// A queue has at most maxWindow jobs at its host, and asks for at most maxAsking permits at once.
 	maxWindow, maxAsking = 1024, 64
@@ -123,6 +125,7 @@ type queue struct {
 	out, window       int // jobs asking or at the host, and their bound
 	asking, maxAsking int // those that wait for a permit; the bound rises while permits come promptly
 	aside             int // those of out that wait for another server
+	wary              int // how many more jobs are expected to
 }
 
 // rowCursor is a place in one shard's rows. It only moves forward, since the rows
@@ -223,7 +226,7 @@ func (d *Dispatcher) canStartLocked(q *queue) bool {
 	if p.jobs >= crowdedJobs/2 {
 		window = min(window, max(1, (crowdedJobs-p.jobs)/16))
 	}
-	if q.aside >= max(1, (crowdedJobs-p.aside)/2) {
+	if share := max(1, (crowdedJobs-p.aside)/2); q.aside >= share || q.wary > 0 && q.out >= share {
 		return false
 	}
 	l := q.laneInTurn()

@@ -185,7 +185,9 @@ func (j *Job) giveWayLocked() {
 
 // Aside runs wait, which is for another server than the job's host. A queue starts no more jobs while it has its share of such.
 func (j *Job) Aside(wait func()) {
-	count := func(n int) { j.change(func(q *queue) { q.aside, j.pool.aside = q.aside+n, j.pool.aside+n }) }
+	count := func(n int) {
+		j.change(func(q *queue) { q.wary, q.aside, j.pool.aside = waryJobs, q.aside+n, j.pool.aside+n })
+	}
 	count(1)
 	defer count(-1)
 	wait()
@@ -228,6 +230,7 @@ func (j *Job) Returned(ok bool, bytes int64) {
 		j.countLocked(true)
 		j.holdLocked(true)
 		j.d.weights[j.Class] += (float64(j.holds) - j.d.weights[j.Class]) / 8
+		q.wary = max(0, q.wary-1)
 		q.out--
 	})
 }

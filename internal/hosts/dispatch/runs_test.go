@@ -83,3 +83,39 @@ func TestJobsThatWaitForAnotherServerAreBoundedAndHoldUpNoOtherHost(t *testing.T
 		assert.Zero(t, r.d.short.aside)
 	})
 }
+
+func TestFewJobsWaitForAServerThatIsOnlySlow(t *testing.T) {
+	const hosts, each = 500, 40
+	var mu sync.Mutex
+	var waiting, most int
+	var answers <-chan time.Time
+	count := func(n int) {
+		mu.Lock()
+		defer mu.Unlock()
+		waiting += n
+		most = max(most, waiting)
+	}
+	withRows(t, func(ctx context.Context, j *Job) bool {
+		if syncx.Sleep(ctx, 10*ms); !j.Admit(0) {
+			return false
+		}
+		_ = j.Yield(ctx, func(ctx context.Context) error { syncx.Sleep(ctx, 30*ms); return nil })
+		j.Aside(func() {
+			count(1)
+			<-answers
+			count(-1)
+		})
+		j.Returned(true, 0)
+		return true
+	}, func(t *testing.T, r *rows) {
+		r.d.mostSlots, answers = slots, time.Tick(ms)
+		for i := range hosts {
+			r.want(fmt.Sprint(i), priority.Backfill, 0, each)
+		}
+		r.doneAfter(hosts*each*ms+time.Second, "")
+		for key, left := range r.wanted {
+			assert.Empty(t, left, "the server was left idle: %v", key)
+		}
+		assert.LessOrEqual(t, most, crowdedJobs+hosts+slots)
+	})
+}
