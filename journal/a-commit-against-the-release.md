@@ -63,10 +63,20 @@ In the main job's burst the slow way took 7 of 550 hundredths of a core. Now a s
 
 ## What is left
 
-**The aim is not reached in this model.** With the first table of changes, and the merges as they were that hour, two alternating pairs of runs gave 622 and 555 µs against the release's 535 and 518. That is 1.16 and 1.07 times.
+**The aim is not reached in this model,** and `cost.sh` was not run at full size. Three alternating pairs on busy cores, with all of the above and that hour's merges:
+
+| | Seed 1 | 2 | 3 |
+|---|---|---|---|
+| 886c3343, µs | 495 | 494 | 503 |
+| Now | 435 | 570 | 558 |
+| Their ratio | 0.88 | 1.15 | 1.11 |
+| The same, by the profiles and for equal signatures | 1.00 | 1.09 | 1.05 |
+| Of now: merges and the index | 9 | 57 | 29 |
+
+Other programs shared the disk, so the bytes written could not be compared.
 
 A commit makes about 165 objects and 42 KB, and no site of ours has 4% of the objects. A quarter of the bytes are frames, which every node copies, and a fifth are the entry on its way through Raft and gRPC.
 Apart from the signature and the skip list, no function of ours takes 5 µs.
 
 The one large lever is still the number of entries: 50 a second in each shard, at about a quarter of the cost. By [the earlier trial](a-shorter-beat.md) half as many would save a tenth, for 20 ms of lag, so it was not taken.
-In the main job, entries take about 1.1 of a node's 8 cores whatever the rate. Outside a burst, two in five hold no live commit. Holding those for 60 ms might save 0.35 cores, by arithmetic, but each load would then keep its place in the log's window longer. It was not built.
+In the main job at 39da95b2, entries took about 1.1 of a node's 8 cores whatever the rate. Outside a burst, two in five hold no live commit. Holding those for 60 ms might save 0.35 cores, by arithmetic, but each load would then keep its place in the log's window longer. It was not built.
