@@ -7,6 +7,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 
 - [Open leads](open-leads.md)
 - [The baseline](baseline.md)
+- [Where the main job's time goes](where-the-time-goes.md)
 - [What a store must do](what-a-store-must-do.md)
 - [Outside assumptions](outside-assumptions.md)
 
@@ -47,6 +48,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Loading while the directory's export is read](first-load.md)
 - [How far the directory has come](how-far-the-directory-has-come.md)
 - [Which keys may be used after a gap](keys-after-a-gap.md)
+- [Keys and lists before the loads that wait for them](keys-before-loads.md)
 - [Handles are checked when somebody asks](handles.md)
 - [Who decides an account's status](account-status.md)
 - [What a purge leaves behind](purges.md)
@@ -91,6 +93,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The CPU of a commit, apart from its signature](commit-cpu.md)
 - [What a loaded record costs](cheaper-loads.md)
 - [The cost of a small repo](small-repos.md)
+- [Small repos in runs, and a bound on jobs](loads-in-runs.md)
 - [The cost of rows](cost-of-rows.md)
 - [What a repo costs at 4M](scale-up.md)
 - [Why a repo got dearer as the store grew](ten-million-repos.md)
@@ -103,6 +106,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [A live commit, against 886c3343](a-commit-against-the-release.md)
 - [Reading an app's private keys for a commit](private-keys.md)
 - [Why loads became slower than in 886c3343](the-slower-load.md)
+- [What a load writes, and one budget for it](what-a-load-writes.md)
+- [A slow node: wait for it, let it trail, or have it do less](a-slow-follower.md)
 
 ## The store
 

@@ -14,12 +14,11 @@ A dagger marks a test that is expected to fail. The others have none yet.
 |---|---|
 | Tap's app keeps a deleted record | If a node dies just after a late write, a webhook outlasts its timeout, or a clock jumps near a fault (`tap-mends.md`). At version 7, tap-3, 5, 6 and 8 remain. |
 | Tap's consumer lapses | If one repo fails over one event a second, or moves keep restarting a failing event's five minutes. tap-7 and tap-10 are not fixed. |
-| fold-1 | Not attempted. A full inbox or a change of key folds waiting commits. So can a `resync`, which gives the stream 3 s, and a fetch for more collections. |
+| fold-1 † | A full inbox or a change of key folds waiting commits (`bugs/a-fetch-of-a-healthy-repo-overtook-the-stream.md`). So does a late relay that has been quiet, which has no test. |
+| last-3 | A cached "active" undoes a listed takedown whose event was lost, for up to twice the cache's life, and six minutes at most. |
 | Other skips | `finds/limits-waits.md` has four untraced runs that skipped commits. After a change of leader in an outage, a host whose clock is over six minutes slow is not awaited. A host's stream whose owner moves before its place is saved can leave a gap. |
 | record-10 † | `live` stays true while only one small host is heard. It needs the one measure of `live`. |
-| last-3 | Within a minute of an activation, a cached "active" undoes a listed takedown whose event was lost, until the next listing. It is the price of the fix for record-9; a second check after five minutes would bound it. |
-| last-1 | In a list without titles, a note that is a time with a fraction dates its order, which may then be passed over with exit 0. |
-| trust-2 | Trusting an old disk loses orders without a bucket, or if that is down for 30 s. An account that is chosen seconds before a loss is in no list, with no mark. |
+| trust-2 † | No fix was tried. Trusting an old disk loses orders without a bucket, or if that is down for 30 s. An account that is chosen seconds before a loss is in no list, with no mark. |
 | A given-up replica | If it was paused in an idle shard, it is noticed only at its first read, and `erase` trusts its counts until then. |
 | K168 † | Only the limit has moved, from 5 to 8.5 minutes, for announced deletions. |
 | lists-1 † | Only in a shard that 886c3343 raised, that never had a list, and whose 64 oldest packs have all been rewritten. |
@@ -32,7 +31,6 @@ A dagger marks a test that is expected to fail. The others have none yet.
 
 ### Stops and delays
 
-- **last-4:** if a node was removed in the time that trust gave up, a given-up node that wakes from a pause stops it, and the cluster has no leaders (`finds/limits-last.md`).
 - A slow or hanging repo still fills its shard's room: stress-3's second half †, app-1 and huge-1.
 - waits-6 † and waits-7: twenty long downloads, or 150 accounts that hang, hold a host's repairs for over ten minutes. A repo that finds its route down still counts that as its own failure. The other routes and the directory have not been checked for crawl-1's mistake.
 - rows-1 to 3 (`finds/limits-rows.md`): two kinds of ClickHouse view still stop the sink after a crash, and a correlated `LIMIT 1` fails on the lake's view.
@@ -41,16 +39,16 @@ A dagger marks a test that is expected to fail. The others have none yet.
 - By reading, a voter of a given-up shard that restarts without a seal waits until the given-up node has stopped.
 - In stress-1's scene, 9 to 13 of 40 steady slow readers are cut off, before and after the fix.
 - A full node's time to build its index again at its first start on this release is not measured.
+- By reading: a deletion that a poll has found, and whose event comes later, waits 8.5 minutes from the denial, which can pass the ten. A node that wakes between `trust-disk` and the first controller's commit still spreads a given-up layout.
+- By reading: after `setApart` a bucket's ledger is empty, and a first reply without a count lets it go at its old pace. While a relay is late, each busy repo's fetch for more collections keeps its slot for that long.
 
 ### Tests that have failed now and then
 
-- **`TestSeeds/59` fails in about one run of a hundred, so fix it first.** It is traced, and `bugs/a-new-owner-trusts-a-reply-without-a-count.md` has the schedule and the fix to make.
-- **`TestSourceSeeds/39` failed once,** on crowded cores, and in none of over 400 repeats. An account that moved at 1:31 and was deleted at 2:25 was not purged at 12:45, and its next check was due at 14:03. That is five minutes after something at 9:03, perhaps a replayed `#identity`. K168's longer wait is the suspect.
-- `feed.TestAnErasureTakesAllThePagesOfALargeChangeThatWereReadAhead` failed once under the race detector, and in none of 60 repeats. By reading, the fake shard's lock outlasted `deafAfter`. It now runs in virtual time, which a second reader finds as strict.
-- `replica.TestAGroupThatMeetsAForkOfItselfDoesNotCrash` failed once, and in none of 1,020 repeats. By reading, the fork and the old group can win the same term, and then ignore each other.
+Repeat a changed test's **whole package**: 39da95b2 was refused for a test that passed alone (`bugs/a-pooled-channel-left-its-bubble.md`).
+
 - `lake.TestRivalsSpoilNothingInAStoreThatTakesBothOfTwoWrites` found two bugs, and has passed only 65 times since.
 - These had fewer than 100 repeats: `TestDelaySeeds` (80), `TestNoStreamIsAwaitedForEver` (15), Tap's large random test (30), the settings' test (25), and the ClickHouse and PostgreSQL tests (11 to 32).
-- Of the nine fresh seeds that failed on 4dd160dd, seven pass now. `TestUpgradeSeeds/63201010` never failed again, and which hole 63101500 met is not traced. `TestAllNodesBehindSeeds/63200501` still moves one lead: one node is 3.2 s behind while another is at 0.76, and the test's app reports no busy cores.
+- Of the nine fresh seeds that failed on 4dd160dd, seven pass now. `TestUpgradeSeeds/63201010` never failed again, and which hole 63101500 met is not traced.
 - `TestAFlippedByteIsNeverServedByOneOfThree` with `.sst` at version 7, which is not among its cases, emptied the whole disk once.
 
 ### Tests that are less strict
@@ -63,7 +61,40 @@ The readers' verdicts are in `finds/limits-harm.md`, `limits-tap.md`, `limits-wa
 - The test of a quorum of damaged logs ends with one voter.
 - The guarantees gained two limits: commits that a relay withholds for over six minutes are folded, and a repair waits for a node's own backlog.
 
+## Speed (`where-the-time-goes.md`)
+
+**Keys and jobs** (`keys-before-loads.md`, `loads-in-runs.md`)
+
+- Relays that each list a part of the network, with no takedown in their lists, cost each load a question at every other relay. That is `main-job.toml` with three relays. `ListedBy` holds only one relay, so two whole relays that list only active accounts cost that too.
+- The export takes 150 s for 3M entries, since each deal waits for the busiest node's cores. A repo costs about 120 µs and 6.5 rows before its load.
+- With a silent directory and a silent relay, each first load needs a lookup. That probably makes a load's last 3% slow in a simulator with no traffic.
+- First listings and lookups now wait for the first 3 to 5 s of a slow, long export. `first-load/*` and `stampede` were not rerun, and `slow-hosts` was at 1.07 of its limit of 1.1.
+- A permit can lapse while its load waits for a core. Once 2,048 jobs wait for keys, a repo that has one can stand behind them. A node keeps 4,096 idle connections.
+
+**Writes** (`what-a-load-writes.md`, `a-slow-follower.md`)
+
+- Small merges' pages fill much of the memtables, and merges of layers are 7% of the CPU late in a load. Bodies under 64 KB are written twice.
+- Memtables of 256 MB cut the store's CPU by a fifth and its bytes by a quarter in a replay. They were not tried against `resync-race`'s limit on memory.
+- The log's window and the disk's room no longer follow slow syncs, and have not run on a capped disk since.
+- A spared node answers counts and searches itself, also while its index is put off.
+
+**The gate and the pool** (`the-gate-by-measured-time.md`)
+
+- `overload.toml` and `serve.toml` have not run with the new gate. In a backlog the pool's workers can all queue for one shard's locks; `pool-by-shard.patch` lost on four cores, and has not run on eight.
+- The reads' queue and the strangers' line are still apart from the gate. `Chore`, `Begin` and single yields cost a guessed millisecond, and the count of busy goroutines misses calls into C.
+- A node that leads nothing never learns that it is late, so its reads keep half the cores. A slow follower passes its reads to the leaders, so one search can become three.
+
+**Leads, the feed and commits** (`relief.md`, `catching-up.md`, `shared-pages.md`, `a-commit-against-the-release.md`)
+
+- The reader of a cluster of four or more takes a shard that reads less than once in 3 s for a stopped one, so it may replay under a general overload. The meter of a quota has run only on made-up files.
+- A moved lead loses its shard's filter of DIDs for the rest of a first load.
+- A slow node that keeps its leads still makes their pages. No test shows that a relieved node is spared them.
+- During a first load, and for 10 s after, a new account's first commit can reach a consumer inside its snapshot.
+- Outside a burst two entries in five hold no live commit, and could wait 60 ms. Huge pages were not measured on a machine with fragmented memory.
+
 ## Worse than 886c3343
+
+These figures are of 4dd160dd. `where-the-time-goes.md` has later ones.
 
 | What | State |
 |---|---|
@@ -106,7 +137,7 @@ Of 250 outside cases, 236 pass (`finds/growth-final-releases.md`). Seven must lo
 - The floors add up to 2.7 cores on any node of four or fewer. An overloaded node of one core was found unfit during a backup, and leads then stayed at 55, 8 and 4.
 - An order waits behind its repo's queued commits, so `hide` and `untrack` time out for an account that commits faster than it is applied (K140).
 - While the index is built after the raise, reads on crowded cores were late or refused for 30 to 45 s, and on quiet ones their p99 was 1.3 s for 9 s. Not traced.
-- A move of a lead still breaks off its downloads. The planner's last two fixes have run only in its model.
+- A move of a lead still breaks off its downloads. Elections and an unfit node's own handover do not know which nodes are slow. Nodes that share full cores trade no leads.
 - `shard.Leader` has 147 methods: lookups, listings, settings, orders and bulk changes have not moved. `query/turns.go`, `server/turns.go` and the feed keep turns of their own.
 - The disk's turns have met a slow disk only in simulation. The first commit after a quiet minute can find 8 MB in front of it.
 - Not measured with the scheduler: the huge repo's 69 s, `identities.toml`.
