@@ -47,10 +47,18 @@ func (h *Host) lastOfOther(r Route) sighting {
 	return h.routes[Repo-r.counted()].last
 }
 
+// preceding has the latest sightings when a request was granted: on its route, and on the one that may share its count.
+// On a busy route the very latest always overlaps the request, and their order is unknown.
+type preceding struct{ own, other sighting }
+
+// isCountedApart says that s and an earlier sighting by another node are of two counts.
+// Less proof will do than for routes: a mistake here only spaces the requests evenly.
+func (s sighting) isCountedApart(previous sighting) bool {
+	return previous.node != s.node && s.alike(previous) && s.contradicts(previous, time.Second)
+}
+
 // compareCounts looks in a reply for proof that the host counts two nodes, or two routes, apart.
-// before is the other route's latest sighting when the request was granted: on
-// a busy route the very latest always overlaps it, and their order is unknown.
-func (h *Host) compareCounts(s, before sighting, r Report, open bool) {
+func (h *Host) compareCounts(s sighting, before preceding, r Report, open bool) {
 	if r.Outcome == Refused && r.Route != Export && r.Limit > 0 && h.routes[General].last.Limit == h.routes[Repo].last.Limit {
 		h.apart = none
 	}
@@ -58,8 +66,7 @@ func (h *Host) compareCounts(s, before sighting, r Report, open bool) {
 		return
 	}
 	this := &h.routes[r.Route.counted()]
-	// Less proof will do for nodes than for routes: a mistake here only spaces the requests evenly.
-	if open && this.last.node != s.node && s.alike(this.last) && s.contradicts(this.last, time.Second) {
+	if open && (s.isCountedApart(this.last) || s.isCountedApart(before.own)) {
 		h.buckets[h.Bucket(r.Route)].byAddress = true
 	}
 	if this.last = s; r.Route == Export {
@@ -71,7 +78,7 @@ func (h *Host) compareCounts(s, before sighting, r Report, open bool) {
 		if s.at-previous.at < permitLife || previous.stillOpen(s.at) {
 			h.setApart(otherLimit)
 		}
-	case s.disproves(previous) || s.disproves(before):
+	case s.disproves(previous) || s.disproves(before.other):
 		h.setApart(otherCount)
 	case h.apart == otherLimit:
 		h.apart = none

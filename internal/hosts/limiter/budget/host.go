@@ -175,8 +175,8 @@ type batch struct {
 	ticket            Ticket
 	granted           Time
 	n                 int
-	settled, readings int      // see tick
-	other             sighting // the latest by then on the route that may share this one's count
+	settled, readings int // see tick
+	before            preceding
 }
 
 // New returns the budget of a host of which nothing is known. Its tickets
@@ -269,7 +269,7 @@ func (h *Host) Take(now Time, r Route) Ticket {
 	rt, settled := &h.routes[r], h.countPermit(now)
 	if n := len(rt.batches); n == 0 || rt.batches[n-1].granted != now {
 		h.ticket++
-		rt.batches = append(rt.batches, batch{ticket: h.ticket, granted: now, settled: settled, readings: h.sharing.readings[r.counted()], other: h.lastOfOther(r)})
+		rt.batches = append(rt.batches, batch{ticket: h.ticket, granted: now, settled: settled, readings: h.sharing.readings[r.counted()], before: preceding{h.routes[r.counted()].last, h.lastOfOther(r)}})
 	}
 	last := &rt.batches[len(rt.batches)-1]
 	last.n++
@@ -295,10 +295,10 @@ func (h *Host) expire(now Time) {
 func (h *Host) Observe(now Time, r Report) {
 	rt := &h.routes[r.Route]
 	granted := now - max(r.Age+r.Took, permitLife) // unless it is open; the report itself may have been held up
-	var before sighting
+	var before preceding
 	i, open := slices.BinarySearchFunc(rt.batches, r.Ticket, func(b batch, t Ticket) int { return cmp.Compare(b.ticket, t) })
 	if open = open && rt.batches[i].n > 0; open {
-		granted, before = rt.batches[i].granted, rt.batches[i].other
+		granted, before = rt.batches[i].granted, rt.batches[i].before
 		rt.batches[i].n--
 		rt.outstanding--
 		h.sharing.observe(r.Route.counted(), tick{sighting{r.Headers, r.Node, granted, now}, rt.batches[i].settled, rt.batches[i].readings})
