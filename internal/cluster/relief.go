@@ -38,7 +38,9 @@ type need struct {
 
 func (t *trend) need(leads int, now time.Time) need {
 	third := (leads + 2) / 3
-	switch backlog := t.last().Backlog; {
+	// The latest shards are the ones that stay, so they count, unless they are a case apart.
+	w := t.last()
+	switch backlog := max(w.Backlog, min(w.Worst, w.Backlog*3/2)); {
 	case now.Sub(t.movedAt) < reliefSpacing:
 	case backlog > reliefBacklog:
 		if speed, known := t.speed(now); known {
