@@ -61,11 +61,16 @@ While all nodes fall behind together, the first to pass 1.5 s would hand leads t
 
 | Test | Before | After |
 |---|---|---|
-| `TestSlowNodeSeeds` 1 to 6, the greatest lag | 3.9, 3.9, 16, 16, 19 and 20 s | 1.4 to 4.3 s |
+| `TestSlowNodeSeeds` 1 to 6, the greatest lag | 3.9, 3.9, 16, 16, 19 and 20 s | 1.4 to 4.3 s at first. With the last two changes below, 3.5 s at most in 100 runs of seeds 1 and 2. |
 | `ramp.toml` on separate machines, once each, with other work on CPU between them | Leads 15, 25, 24; lag 118 s | Leads 33, 21, 10, in the order of the machines' speeds; lag 47 s |
+| The same with [the mended hold](catching-up.md#the-hold-leaked-under-overload), while one node lost 4.5 cores and another up to 3 | | Lag 53 s. It applied 17,500 to 28,600 commits/s after the rate had fallen, against a best of 36,300. |
+
+**So the aim of 80% while catching up is not met.** No node had over 1.8 cores idle, and more were stolen than at the best time. But the node that took late shards also fell from 17,000 to 13,000 a second on the same cores, while it replayed for them.
 
 **Wrong guesses.**
 
+- **That a lead which has left no longer counts.** Its leader stays until its apps return, so its events hid how the remaining shards fared. A new lead also made its taker seem late for a second. Together they failed 3 of 105 runs, with 5.3 to 5.8 s.
+- **That the median is the moment to begin.** The latest shard stays, and could be a second later than that. Counting it took the worst of 100 runs from 4.3 s to 3.5 s.
 - **That a paused node slows every round of the controller to 1.5 s.** Calls to silent nodes were made apart, and that landed before its test was seen to pass without it. The transport already fails such calls at once, from the second on. It was reverted.
 - **That a new leader's start is what makes a move dear.** By reading, it scans at most 4,096 rows. The cost was the replay, and only once the ring has lost the frames.
 - **That Go's count of idle time would show a stopped process as full.** It would, but it is only renewed at each collection.
