@@ -47,7 +47,7 @@ func (n *Node) statusOfPrograms(ctx context.Context) (_ cluster.Status, alone ma
 	versions, err := n.Apps(ctx)
 	if err != nil {
 		status.Problems = append(status.Problems, "the nodes have different apps, and it is not known which of them can lead")
-		return status, nil, nil //nolint:nilerr // The rest of the status holds.
+		return status, nil, nil
 	}
 	zoneOfAble := map[string]string{}
 	for i, m := range status.Nodes {
