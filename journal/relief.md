@@ -67,6 +67,10 @@ While all nodes fall behind together, the first to pass 1.5 s would hand leads t
 
 **So the aim of 80% while catching up is not met.** No node had over 1.8 cores idle, and more were stolen than at the best time. But the node that took late shards also fell from 17,000 to 13,000 a second on the same cores, while it replayed for them.
 
+`slow-node.toml` ran once with and once without its slow node, on separate machines. The greatest lag was 1.2 s against 0.8 s, and the load had 69% of its rate. That flatters it, since the slow run's traffic ended after 3 minutes:
+by 171 s it had loaded 300,000 repos, and the other 500,000. **The rule for full cores did not fire in the first 50 s,** in which the slow node kept 22 leads and loaded under ten repos a second. A verdict of "short of CPU" then moved them.
+Why is not traced. Loads were paused for much of that time, so they may not have been waiting for cores.
+
 **Wrong guesses.**
 
 - **That a lead which has left no longer counts.** Its leader stays until its apps return, so its events hid how the remaining shards fared. A new lead also made its taker seem late for a second. Together they failed 3 of 105 runs, with 5.3 to 5.8 s.
