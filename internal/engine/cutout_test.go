@@ -32,9 +32,11 @@ func TestATableIsCompactedOnceNothingNeedsItsDamagedBlock(t *testing.T) {
 		require.NoError(t, err)
 		// The table is compressed, so only some parts of packs stand in it as they are.
 		for _, pack := range packs[len(packs)/2 : len(packs)*2/3] {
-			if at := bytes.Index(data, pack[max(0, len(pack)/2-12):][:24]); !flipped && at >= 0 && bytes.Count(bytes.Join(packs, nil), data[at:][:24]) == 1 {
-				require.NoError(t, flipping(func(int) int { return at })(file))
-				flipped = true
+			for from := max(0, len(pack)/2-12); !flipped && from+24 <= len(pack); from++ {
+				if at := bytes.Index(data, pack[from:][:24]); at >= 0 && bytes.Count(bytes.Join(packs, nil), data[at:][:24]) == 1 {
+					require.NoError(t, flipping(func(int) int { return at })(file))
+					flipped = true
+				}
 			}
 		}
 	}
