@@ -30,7 +30,7 @@ func (n *Node) SafeToRestart(ctx context.Context) error {
 	}
 	status, alone, err := n.statusOfPrograms(ctx)
 	if shards := alone[status.Node]; shards > 0 {
-		return fmt.Errorf("only this node has the apps to lead %d shards: restart another with its program first", shards)
+		return fmt.Errorf("only this node has the apps to lead %d shards: restart another with its program first, or to go back restart this one anyway, and they wait until it returns", shards)
 	}
 	return err
 }

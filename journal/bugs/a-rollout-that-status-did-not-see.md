@@ -13,4 +13,7 @@ Nodes that lacked the live version said that it was still being built. A cluster
 `/restartz` fails only on the node that cannot be spared. Failing on all would stop the very rollout that cures it. A script that asks the node that it has just restarted must now ask the next one.
 Nodes that lack the version stay ready, since a StatefulSet does not go on while others are not.
 
+An independent, model-run test then found that a rollback which waits for `/restartz` never ends at its last node, and that the chart's hook waits out its ten minutes there.
+The 503 is true, since that stop does halt the shards, so the reply and the guide now say to go ahead.
+
 **Test.** `TestTheOnlyNodeThatCanLeadIsNotSpared`, and the two in `server/programs_test.go`.
