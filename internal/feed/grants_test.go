@@ -23,6 +23,8 @@ type loading struct {
 	repos int
 	pages atomic.Int64
 	came  sync.Map // by DID, an arrival
+	// lag is how long a grant takes to reach the shard, and half as long as a tail takes, in nanoseconds.
+	lag atomic.Int64
 }
 
 type arrival struct {
@@ -33,6 +35,16 @@ type arrival struct {
 func (l *loading) ReadChanges(ctx context.Context, shard int, req changelog.Request) (changelog.Page, error) {
 	l.pages.Add(1)
 	return l.memNode.ReadChanges(ctx, shard, req)
+}
+
+func (l *loading) Grant(ctx context.Context, shard int, name string, upTo uint32) (uint64, error) {
+	time.Sleep(time.Duration(l.lag.Load()))
+	return l.memNode.Grant(ctx, shard, name, upTo)
+}
+
+func (l *loading) TailChanges(ctx context.Context, shard int, after uint64, wait time.Duration) (changelog.Tail, error) {
+	time.Sleep(2 * time.Duration(l.lag.Load()))
+	return l.memNode.TailChanges(ctx, shard, after, wait)
 }
 
 func followLoads(t *testing.T) *loading {
@@ -127,6 +139,28 @@ func TestNewAccountsComeAsCommitsHoweverManyTheyAre(t *testing.T) {
 			l.write(l.rng, app.Commit, didOf(i), 1)
 			time.Sleep(10 * time.Millisecond)
 			require.Equal(t, app.Commit, l.latest(t, didOf(i)).Kind)
+		}
+	})
+}
+
+// The last entry before the shard falls quiet is then the grant, whose page says nothing of later loads.
+func TestReposThatLoadWhileAGrantIsOnItsWayAllCome(t *testing.T) {
+	testenv.Bubble(t, func(t *testing.T) {
+		for _, first := range []int{2, 3, 5} {
+			for _, later := range []int{3, 6, 9} {
+				l := followLoads(t)
+				time.Sleep(time.Minute)
+				l.lag.Store(int64(100 * time.Millisecond))
+				l.loadFor(time.Duration(first) * 10 * time.Millisecond)
+				time.Sleep(200 * time.Millisecond)
+				l.loadFor(time.Duration(later) * 10 * time.Millisecond)
+				time.Sleep(time.Minute)
+				l.lag.Store(0)
+				time.Sleep(time.Minute)
+				for i := range l.repos {
+					l.latest(t, didOf(i+1))
+				}
+			}
 		}
 	})
 }

@@ -188,6 +188,9 @@ func (r *Reader[T]) readTail(l *shardFeed, t *tail) (c Chunk[T]) {
 	switch {
 	case r.historyRead(l):
 	case t == nil || t.log.Head <= l.req.From.Log:
+		if t != nil && l.req.Follows(&t.log) {
+			l.loads = max(l.loads, t.log.Loads) // A grant's last page does not tell of them.
+		}
 		r.askForRepos(l)
 	case !l.req.Follows(&t.log):
 		r.leaveTail(l, t)
