@@ -4,6 +4,7 @@ import (
 	"errors"
 	"runtime"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,10 +46,18 @@ func TestAHostThatWasListedIsFoundAgainWithinFiveMinutes(t *testing.T) {
 	})
 }
 
+// goroutinesInBubbles stops the world to count. runtime.NumGoroutine also counts one that has just ended, and finalizers.
+func goroutinesInBubbles() int {
+	stacks := make([]byte, 16<<20)
+	return strings.Count(string(stacks[:runtime.Stack(stacks, true)]), "synctest bubble")
+}
+
 func TestDeadHostsAreOnlyTimers(t *testing.T) {
 	withRig(t, 1, 1, 1e6, func(t *testing.T, r *rig) {
 		r.with(func() { r.twist, r.latency = parked, 0 })
-		idle, hosts := runtime.NumGoroutine(), make([]*Host, 1000)
+		synctest.Wait() // The rig starts goroutines of its own.
+		idle, hosts := goroutinesInBubbles(), make([]*Host, 1000)
+		require.Positive(t, idle)
 		for i := range hosts {
 			hosts[i] = r.host.node.Host(r.host.owner, strconv.Itoa(i), Saved{Shards: []int{0}})
 		}
@@ -63,7 +72,7 @@ func TestDeadHostsAreOnlyTimers(t *testing.T) {
 			require.False(t, changed)
 		}
 		synctest.Wait()
-		require.LessOrEqual(t, runtime.NumGoroutine(), idle)
+		require.LessOrEqual(t, goroutinesInBubbles(), idle)
 		r.with(func() { assert.Zero(t, r.calls) })
 	})
 }
