@@ -97,6 +97,7 @@ type Env struct {
 	Cover staleness.Cover
 
 	lookups   lookupBudget
+	waiters   resync.Waiters
 	replaced  replacedBudget
 	listed    discovery.Listings
 	committed committedHosts

@@ -137,7 +137,7 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	l.refiltering.ordered, l.settings.changed = syncx.NewSignal(), syncx.NewSignal()
 	l.jobs = &resync.Shard{
 		Leader: port{l}, Shard: l.changes, Hosts: env.Hosts, DB: env.DB, Spool: verify.Spool{FS: env.TempFS, Dir: env.TempDir},
-		Seed: env.Seed, Stats: &env.Stats.Fetches, Logger: l.logger,
+		Seed: env.Seed, Stats: &env.Stats.Fetches, Waiters: &env.waiters, Logger: l.logger,
 	}
 	l.wireJobs()
 	l.fitTracksPlaced()

@@ -12,8 +12,14 @@
 
 **Test.** `virtual.TestAFetchOfAHealthyRepoPassesOverNoCommit`: five of its first six stories fail without the fix. Its seventh, and `actor.TestCommitsThatWaitForAnAppAreNotFolded`, are expected to fail, and show what is left.
 
+## The fix stopped other repairs
+
+An independent, model-run test resynced a host whose relay was down. Its waiting downloads took all 256 slots, and gaps at other hosts stayed for 325 s.
+Giving the slots up would leave the waiting exports with no bound. So eight on a node may wait long, and the others get the old 3 s (`TestFewDownloadsWaitLongForAStream`).
+
 ## What is left of fold-1
 
+- **Those others.** They should drop their download, and be put off on disk as gaps are.
 - **A change of key.** The new key's first commit vouches only for the last tree before it. Nothing tells the commits between from a thief's, made with the retired key, which P2 forbids. Only those that were verified before the change showed could be kept, with a mark in the inbox's rows.
 - **64 MB in an inbox.** Any bound folds something.
 - **A relay that is late, and has been quiet for 15 s,** shows no lateness. A listing then has a busy repo fetched, and it stays behind through its backoffs, even once the relay is seen to be late. The first version of the test met that.

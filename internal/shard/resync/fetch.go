@@ -16,7 +16,6 @@ import (
 	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/store"
-	"github.com/larkfeed/atmirror/internal/syncx"
 	"github.com/larkfeed/atmirror/internal/verify"
 )
 
@@ -138,11 +137,10 @@ func (j *Job) fetchFrom(x *verify.Export, since atp.Rev, state *actor.State) err
 
 // awaitStream gives the commits that are on their way to a healthy repo the time to apply one by one.
 func (j *Job) awaitStream(head verify.Commit) {
-	for awaited := true; awaited; awaited = awaited && syncx.Sleep(j.ctx, 100*time.Millisecond) {
-		if j.shard.Call(j.did, func(r *actor.Repo) { awaited = r.AwaitsStream(j.shard.World(), &j.attempt, head) }) != nil {
-			return
-		}
-	}
+	j.shard.Waiters.await(j.ctx, func() bool {
+		var awaited bool
+		return j.shard.Call(j.did, func(r *actor.Repo) { awaited = r.AwaitsStream(j.shard.World(), &j.attempt, head) }) == nil && awaited
+	})
 }
 
 // addOwn adds the blocks of the copy that we hold, its tree rebuilt. Should

@@ -72,9 +72,10 @@ type Shard struct {
 	DB    *pebble.DB
 	Spool verify.Spool
 	// Seed is the host name of the mirror that first fetches go to, or "".
-	Seed   string
-	Stats  *Fetches
-	Logger *slog.Logger
+	Seed    string
+	Stats   *Fetches
+	Waiters *Waiters
+	Logger  *slog.Logger
 
 	confirmedAt atomic.Pointer[time.Time]
 }
