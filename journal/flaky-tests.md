@@ -216,3 +216,8 @@ With `-short` the cases now run in turn, as the salvage's do. On the same cores 
 On starved cores, 9 of 96 joined nodes had garbage in the file with the most live packs, and in one the middle byte was garbage. In another 60 runs, with more room, none had.
 The files were exactly two or four times their live size, so we guess that a shard was copied more than once. That is not traced.
 The tests now count only the bytes that rows name, and flip one of those. Their assertions are the same, and all those runs passed.
+
+## Two faults of set-up
+
+- `TestDeadHostsAreOnlyTimers` counted the idle goroutines before its rig had started its own, and so found one too many later. My first guess was that `runtime.NumGoroutine` counts one that has just ended; an exact count failed too.
+- `TestATableIsCompactedOnceNothingNeedsItsDamagedBlock` looked for one stretch of each pack in a compressed table, and once found none to damage. It now tries every stretch.

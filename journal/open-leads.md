@@ -4,7 +4,7 @@
 
 ## Start here
 
-Nothing below has run at full load since 4dd160dd, and no fix's cost has been timed against d3119853 but by its own small benchmark.
+`finds/speed-*.md` are the newest reports, with leads of their own. No fault has been tried at full load since 4dd160dd.
 
 ### Lost or wrong
 
@@ -14,7 +14,7 @@ A dagger marks a test that is expected to fail. The others have none yet.
 |---|---|
 | Tap's app keeps a deleted record | If a node dies just after a late write, a webhook outlasts its timeout, or a clock jumps near a fault (`tap-mends.md`). At version 7, tap-3, 5, 6 and 8 remain. |
 | Tap's consumer lapses | If one repo fails over one event a second, or moves keep restarting a failing event's five minutes. tap-7 and tap-10 are not fixed. |
-| fold-1 † | A full inbox or a change of key folds waiting commits (`bugs/a-fetch-of-a-healthy-repo-overtook-the-stream.md`). So does a late relay that has been quiet, which has no test. |
+| fold-1 † | A full inbox or a change of key folds waiting commits (`bugs/a-fetch-of-a-healthy-repo-overtook-the-stream.md`). So does a late relay that has been quiet, and any resync past the eighth on a node while a relay is late; the last has no test. |
 | last-3 | A cached "active" undoes a listed takedown whose event was lost, for up to twice the cache's life, and six minutes at most. |
 | Other skips | `finds/limits-waits.md` has four untraced runs that skipped commits. After a change of leader in an outage, a host whose clock is over six minutes slow is not awaited. A host's stream whose owner moves before its place is saved can leave a gap. |
 | record-10 † | `live` stays true while only one small host is heard. It needs the one measure of `live`. |
@@ -40,6 +40,7 @@ A dagger marks a test that is expected to fail. The others have none yet.
 - In stress-1's scene, 9 to 13 of 40 steady slow readers are cut off, before and after the fix.
 - A full node's time to build its index again at its first start on this release is not measured.
 - By reading: a deletion that a poll has found, and whose event comes later, waits 8.5 minutes from the denial, which can pass the ten. A node that wakes between `trust-disk` and the first controller's commit still spreads a given-up layout.
+- A host that counts by address in windows of 1 s can be overrun by a node that begins late. Once, an account that was not loaded yet stayed taken down for minutes after that was lifted.
 - By reading: after `setApart` a bucket's ledger is empty, and a first reply without a count lets it go at its old pace. While a relay is late, each busy repo's fetch for more collections keeps its slot for that long.
 
 ### Tests that have failed now and then
@@ -55,6 +56,8 @@ Repeat a changed test's **whole package**: 39da95b2 was refused for a test that 
 
 The readers' verdicts are in `finds/limits-harm.md`, `limits-tap.md`, `limits-waits.md`, `limits-rows.md` and `limits-last.md`.
 
+- Six tests of the planner are looser, and none bounds leads that go to and fro (`finds/speed-leads.md`). `TestOlderWorkEndsFirstButAHugeRepoHoldsNobodyUp` takes its bound from the product's floor.
+- No second reader has seen the changes to `TestDeadHostsAreOnlyTimers` and `TestATableIsCompactedOnceNothingNeedsItsDamagedBlock`. Both were in the set-up.
 - Two tests allow a purge 8.5 minutes, for 5. The engine's tests of gates start at version 7, and no longer at 6.
 - Seven of Tap's deleted tests of holds had no equally strict successor, and four gaps have tests since. Three of the four tests of the old waits have weaker successors.
 - `TestALoneNodeSaysWhatItCannotRepair` lets a merge end two of seven damaged stages before any is reported.
@@ -62,6 +65,13 @@ The readers' verdicts are in `finds/limits-harm.md`, `limits-tap.md`, `limits-wa
 - The guarantees gained two limits: commits that a relay withholds for over six minutes are folded, and a repair waits for a node's own backlog.
 
 ## Speed (`where-the-time-goes.md`)
+
+**First,** from the runs at full size:
+
+- Jobs that wait for a socket, and finished downloads that wait for a key, have no bound for the node: 34,000 and 11,000 on twelve nodes with a failing relay. After that gap, loads stayed at 300 a second.
+- The last tenth of a load takes 100 s, since leads do not follow the repos that are left. Hosts' lists are read 9 to 14 times over during a load.
+- A slow node kept its leads for 50 s: the planner's rule for full cores did not fire, and why is not traced. `ramp.toml` catches up at under 80% of its best rate.
+- The drill, `cold-restart`, `overload`, `serve` and the group `heavy` have not run on the new scheduler and planner.
 
 **Keys and jobs** (`keys-before-loads.md`, `loads-in-runs.md`)
 
