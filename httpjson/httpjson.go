@@ -59,7 +59,7 @@ func (fn Handler) Within(timeout time.Duration) http.HandlerFunc {
 		if _, err := url.ParseQuery(r.URL.RawQuery); err != nil { // URL.Query would leave parameters out in silence.
 			WriteError(w, BadRequest("the request's query: %v", err))
 		} else if reply, err := fn(r); err != nil {
-			WriteError(w, err)
+			WriteError(w, query.ErrorOf(ctx, err))
 		} else {
 			markPartial(w, r)
 			Write(w, http.StatusOK, reply)

@@ -31,7 +31,7 @@ func (q *Service) readBriefs(ctx context.Context, shards []int, _ []none) ([]sha
 func readBrief(v store.View) (*shardProgress, error) {
 	p, err := readProgress(v, nil)
 	h := p.Header
-	p.Header = store.Header{Format: h.Format, LastRepo: h.LastRepo, Repos: h.Repos, Scope: h.Scope, Collections: h.Collections, FilterChange: h.FilterChange}
+	p.Header = store.Header{Format: h.Format, LastRepo: h.LastRepo, Repos: h.Repos, Scope: h.Scope, Collections: h.Collections, FilterChange: h.FilterChange, Owed: h.Owed}
 	p.Scrub = store.Scrub{}
 	return &p, err
 }

@@ -21,9 +21,10 @@ const (
 	gapUnknown                      // some shard has not said
 	gapLabels                       // a labeler has sent labels that cannot be verified
 	gapTakedowns                    // a relay does not say which accounts it has taken down
+	gapAccounts                     // the apps have yet to follow an account's hiding, return or purge
 )
 
-var gapNames = []string{"unloaded", "collections", "parked", "loss", "unknown", "labels", "takedowns"}
+var gapNames = []string{"unloaded", "collections", "parked", "loss", "unknown", "labels", "takedowns", "accounts"}
 
 // Names returns nil for a whole answer.
 func (g Gaps) Names() (names []string) {
@@ -48,7 +49,9 @@ type census struct {
 	began time.Time
 	done  chan struct{}
 
-	gaps  Gaps
+	// gaps are those of the repos. ofApps adds what only an app's rows lack, which a read learns from its own shards.
+	gaps, ofApps Gaps
+
 	kept  Kept
 	until time.Time
 }
@@ -83,7 +86,8 @@ func (q *Service) censusAfter(t time.Time) *census {
 	all.latest = c
 	all.mu.Unlock()
 	defer close(c.done)
-	c.gaps, c.kept = q.readGaps()
+	c.ofApps, c.kept = q.readGaps()
+	c.gaps = c.ofApps &^ gapAccounts
 	c.until = time.Now().Add(max(time.Since(c.began), time.Duration(q.cluster.Shards())*censusLastsPerShard))
 	return c
 }
@@ -132,8 +136,11 @@ func (p *shardProgress) gaps(changes uint64) (gaps Gaps) {
 	if repos := &p.Header.Repos; repos[store.Waiting]+repos[store.Failing] > 0 {
 		gaps |= gapUnloaded
 	}
-	if p.Header.Repos[store.Parked] > 0 {
+	if p.Header.Repos[store.Parked] > 0 || p.Header.Owed.Retried > 0 {
 		gaps |= gapParked
+	}
+	if p.Header.Owed.Due > 0 {
+		gaps |= gapAccounts
 	}
 	if p.LacksTracks {
 		gaps |= gapLoss
@@ -156,9 +163,12 @@ func (q *Service) unlisted(ctx context.Context) Gaps {
 // Gaps returns those of the mirror's repos as they are now.
 func (q *Service) Gaps() Gaps { return q.censusAfter(time.Now()).gaps | q.gate.unheard.gaps() }
 
+// appGaps is Gaps for the apps' rows.
+func (q *Service) appGaps() Gaps { return q.censusAfter(time.Now()).ofApps | q.gate.unheard.gaps() }
+
 // Partial returns those of any read that begins now, also of labels or of a kept ranking.
 func (q *Service) Partial(ctx context.Context) Gaps {
-	gaps := q.Gaps() | q.rankings.gaps()
+	gaps := q.appGaps() | q.rankings.gaps()
 	if gaps&gapUnknown != 0 {
 		return gaps
 	}

@@ -127,5 +127,8 @@ func (r *Reader) Log(ctx context.Context, shard int, after uint64, maxBytes int,
 	} else if shard < 0 || shard >= r.q.cluster.Shards() {
 		return LogPage{}, fmt.Errorf("%w shard %d", ErrInvalid, shard)
 	}
+	if notes := notesOf(ctx); notes != nil { // What a log lacks comes later, so a recent census will do.
+		notes.note(r.q.censusAfter(time.Time{}).gaps)
+	}
 	return readShard(ctx, r.q.gate, r.q.calls.readLog, shard, logRequest{ref, after, maxBytes, wait})
 }

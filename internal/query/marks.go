@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/store/layers"
 	"github.com/larkfeed/atmirror/internal/version"
@@ -53,6 +54,7 @@ func (q *Service) askGaps(ctx context.Context, readsFirstShard bool) (ask gapsAs
 	if r.note(c.gaps); c.gaps&gapUnknown != 0 {
 		return ask
 	}
+	r.noteKept(&c.kept.Collections)
 	if ask.here = (&gapsWanted{c.kept.Changes}); q.cluster.ActiveVersion() >= version.Seventh {
 		ask.Gaps = ask.here
 	}
@@ -61,7 +63,7 @@ func (q *Service) askGaps(ctx context.Context, readsFirstShard bool) (ask gapsAs
 		if first, err := readShard(ctx, q.gate, q.calls.progress, 0, nil); err != nil {
 			r.note(gapUnknown)
 		} else {
-			r.note(first.gaps(c.kept.Changes))
+			r.note(first.gaps(c.kept.Changes) &^ gapAccounts)
 		}
 	}
 	r.sawFirst.Store(true)
@@ -76,7 +78,7 @@ func (q *Service) noteTold(ctx context.Context, ask gapsAsk, told []Gaps) {
 		gaps, all = gaps|g, all && g&gapsTold != 0
 	}
 	if !all && ask.here != nil {
-		gaps |= q.Gaps()
+		gaps |= q.appGaps()
 	}
 	notesOf(ctx).note(gaps &^ gapsTold)
 }
@@ -107,6 +109,9 @@ type gapNotes struct {
 	gaps atomic.Uint32
 	// sawFirst is set once the first shard has told its own.
 	sawFirst atomic.Bool
+	// kept is the first list of collections that the request has gone by.
+	kept            atomic.Pointer[collections.Filter]
+	keptUnconfirmed atomic.Bool
 }
 
 type gapNotesKey struct{}

@@ -78,12 +78,14 @@ type listReposRequest struct {
 }
 
 func (q *Service) registerMirrorReads() mirrorReads {
+	records := onRecords(q, "repo.records", costly, func(refs []RecordRef) int { return len(refs) }, q.readRecords)
+	records.marks = q // It has no error for a repo that is not loaded.
 	return mirrorReads{
 		record: onRecords(q, "repo.record", slight, func(RecordRef) int { return 1 }, func(v store.View, ref RecordRef, room *room) (atp.Entry, error) {
 			e, err := q.readServedRecord(v, ref, readStored, keptCheck(v))
 			return e, cmp.Or(err, room.use(len(e.Record)))
 		}),
-		records:     onRecords(q, "repo.records", costly, func(refs []RecordRef) int { return len(refs) }, q.readRecords),
+		records:     records,
 		listRecords: onRecords(q, "repo.listRecords", costly, func(r listRecordsRequest) int { return min(r.Limit, batchRecords) }, q.listRecords),
 		describe:    onRecords(q, "repo.describe", costly, func(string) int { return 16 }, q.readDescription),
 		listRepos: OnReplica(q.views, "repo.list", func(v store.View, r listReposRequest) (repos []RepoInfo, err error) {

@@ -172,7 +172,7 @@ func (r *Reader) rank(ctx context.Context, ref AppRef, ranking Ranking) (top Top
 			}
 		}
 	}
-	top.Gaps, top.AsOf = r.q.Gaps(), r.q.cfg.Date()
+	top.Gaps, top.AsOf = r.q.appGaps(), r.q.cfg.Date()
 	late := time.AfterFunc(stepTimeout, release)
 	views, err := mapErr(slices.Collect(r.q.allShards), func(s int) (rankingView, error) { return all.held.open(ctx, s) })
 	if !late.Stop() {
@@ -180,7 +180,7 @@ func (r *Reader) rank(ctx context.Context, ref AppRef, ranking Ranking) (top Top
 	} else if err != nil {
 		return top, 0, err
 	}
-	top.Gaps |= r.q.Gaps() // One may have opened while the views did.
+	top.Gaps |= r.q.appGaps() // One may have opened while the views did.
 	stepped = time.Now()
 	ranker := ranker{Ranking: ranking, shards: len(views)}
 	ranker.read = func(s int, rg layers.ShareRange) (page sharePage, err error) {

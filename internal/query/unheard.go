@@ -18,7 +18,7 @@ const unheardEvery, unheardFor = time.Second, 15 * time.Second
 type unheard struct {
 	tell *rpc.NodeMethod[none, none]
 	told atomic.Pointer[time.Time]
-	// stored stands in until a node that has just begun to answer would have been told.
+	// stored stands in until a node would have been told that has just begun to answer, or whose word has lapsed. It may have been away.
 	stored      func() bool
 	firstAnswer atomic.Pointer[time.Time]
 }
@@ -37,10 +37,15 @@ func (u *unheard) gaps() Gaps {
 
 // gapsOfAnswer is gaps for a read that has just had its answer.
 func (u *unheard) gapsOfAnswer() Gaps {
-	if u.firstAnswer.Load() == nil {
-		u.firstAnswer.Store(new(time.Now()))
+	if gaps := u.gaps(); gaps != 0 {
+		return gaps
 	}
-	if u.stored != nil && time.Since(*u.firstAnswer.Load()) < 3*unheardEvery && u.stored() {
+	first := u.firstAnswer.Load()
+	if told := u.told.Load(); first == nil || told != nil && told.After(*first) {
+		first = new(time.Now())
+		u.firstAnswer.Store(first)
+	}
+	if u.stored != nil && time.Since(*first) < 3*unheardEvery && u.stored() {
 		return gapTakedowns
 	}
 	return u.gaps()

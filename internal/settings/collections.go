@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/query"
 	"github.com/larkfeed/atmirror/internal/store"
 	"github.com/larkfeed/atmirror/internal/syncx"
 )
@@ -30,15 +31,22 @@ func historyOf(v store.View) (history, error) {
 
 // Collections returns those that the mirror keeps, or did a moment ago. If the first shard does not answer, this node's word stands in.
 func (s *Service) Collections(ctx context.Context) collections.Filter {
+	kept, err := s.askCollections(ctx)
+	query.NoteKept(ctx, kept, err == nil)
+	return kept
+}
+
+func (s *Service) askCollections(ctx context.Context) (collections.Filter, error) {
 	if s.keepsAll() {
-		return nil
+		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	if h, err := s.history.Call(ctx, 0, none{}); err == nil && len(h.Had) > 0 {
-		return h.Now
+	h, err := s.history.Call(ctx, 0, none{})
+	if err == nil && len(h.Had) > 0 {
+		return h.Now, nil
 	}
-	return s.localCollections()
+	return s.localCollections(), err
 }
 
 // keepsAll asks only the first shard that is ready here, since an app may want to know at each request. Orders reach the first shard first.

@@ -93,6 +93,7 @@ type Header struct {
 	RestoreListed string `cbor:"83,keyasint,omitempty"`
 	// FilterChange is the latest change of Collections.
 	FilterChange FilterChange `cbor:"70,keyasint,omitempty"`
+	Owed         Owed         `cbor:"290,keyasint,omitzero"`
 }
 
 // Scope is which repos a mirror holds. Format 1 did not record it.
@@ -128,7 +129,7 @@ func (s Shard) HeaderIn(batch []byte) (h Header, found bool) {
 }
 
 // PutHeader writes the header.
-func (w *Writes) PutHeader(h *Header) { w.setCBOR(w.Shard.Key(kv.TagHeader), h) }
+func (w *Writes) PutHeader(h *Header) { w.setCBOR(w.Shard.Key(kv.TagHeader), h.stored()) }
 
 func (w *Writes) setCBOR(k kv.Key, value any) {
 	b, err := cbor.Marshal(value)
@@ -261,5 +262,7 @@ func (h *Header) Count(old, now *actor.State) {
 	} else if !lacks && old.Lacks() {
 		h.FilterChange.Lacking--
 	}
+	h.Owed.add(old, -1)
+	h.Owed.add(now, 1)
 	h.Repos.Move(old, now)
 }

@@ -15,7 +15,7 @@ import (
 // other shards, nodes and clients remember its future. See journal/what-goes-back-with-a-shard.md.
 var afterALoss = map[string]string{
 	"it goes back with the rows that it describes, and nothing else remembers it": `
-		Header.LastRepo Header.LastID Header.Records Header.Repos Header.ActiveRepos Header.Counted Header.Unkept Header.Refused Header.UnsupportedKeys Header.PurgesComplete
+		Header.LastRepo Header.LastID Header.Records Header.Repos Header.ActiveRepos Header.Counted Header.Unkept Header.Refused Header.UnsupportedKeys Header.Owed Header.PurgesComplete
 		Header.TheftsSought Header.TracksPlaced Header.TroubledIndexed Header.SearchAt Header.RenewedTo Header.GraceTo Header.GraceFor Header.Clock Header.Ahead Header.Changes
 		ChangeLog.Format ChangeLog.Format3Log ChangeLog.Start ChangeLog.Bytes ChangeLog.Trimmed ChangeLog.Began ChangeLog.Format1Loads
 		TagHeader TagTally TagRetired TagSeal TagIntent TagHostRepo TagOwner TagTimer TagTroubled TagWanted TagFilters TagDropped TagBackupNote`,

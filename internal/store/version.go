@@ -14,6 +14,9 @@ import (
 // Tests of mixed programs judge by it, so teach it each kind of row that is newer than version.Oldest.
 func (s Shard) VersionIn(batch []byte) int {
 	header, _ := s.HeaderIn(batch)
+	if header.Owed != (Owed{}) {
+		return max(header.Format, version.Eighth)
+	}
 	return max(header.Format, versionOfBulkIn(batch), s.versionOfStatesIn(batch), s.versionOfChecksIn(batch), s.versionOfAppsIn(batch))
 }
 

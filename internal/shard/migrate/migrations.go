@@ -71,6 +71,9 @@ func Raise(h *store.Header) {
 
 // Run returns once those that block have ended, and has begun the others.
 func (mg *Migrator) Run() error {
+	if err := mg.countOwed(); err != nil { // No repo has had a step yet.
+		return err
+	}
 	for number, m := range migrations {
 		done := number == 0
 		if mg.Log.Locked(func(h *store.Header) { done = done || *m.mark(h) }); done {

@@ -123,6 +123,7 @@ func (w *salvager) beginHeader() {
 		h.Directory, h.DirectoryRead = from.Directory, from.DirectoryRead // Its own lookups cost less than the whole export again.
 	}
 	h.Repos, h.Records, h.Unkept, h.Refused, h.UnsupportedKeys, h.FilterChange.Lacking = store.Tallies{}, 0, 0, 0, 0, 0
+	h.Owed = store.Owed{Counted: true}
 	if log := &h.Changes; w.LosesLog() && (log.Head != 0 || w.Headless) { // A shard of format 1 has no log yet.
 		log.Head = max(log.Head+1, now)
 		log.Start, log.Trimmed = log.Head, log.Bytes
