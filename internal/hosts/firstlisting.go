@@ -63,7 +63,7 @@ func (s *Service) storedListings(shard int) (sum Summary, _ error) {
 			return
 		}
 		var saved sweep.Saved
-		if cbor.Unmarshal(value, &saved) != nil || (saved.Began.IsZero() || saved.Partial) && saved.Failing.IsZero() {
+		if cbor.Unmarshal(value, &saved) != nil || (saved.Began.IsZero() || saved.Partial || saved.ForChosen) && saved.Failing.IsZero() {
 			sum.Listing++
 		} else if saved.Unread() {
 			sum.Unread++

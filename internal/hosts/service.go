@@ -30,6 +30,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/hosts/limiter/permit"
 	"github.com/larkfeed/atmirror/internal/hosts/sweep"
 	"github.com/larkfeed/atmirror/internal/syncx"
+	"github.com/larkfeed/atmirror/internal/version"
 )
 
 // maxRemembered is of how many hosts a node remembers how they take questions.
@@ -81,6 +82,7 @@ type method[Req, Resp any] interface {
 // New registers the service's methods, so call it before c.Start.
 func New(cfg Config, c *cluster.Cluster, mirror Mirror) *Service {
 	s := newService(cfg, c, mirror)
+	s.sweeps.SavesScope = func() bool { return c.ActiveVersion() >= version.Eighth }
 	s.add = rpc.Register(c.Calls(), "hosts.add", rpc.Leader, atOwner(s, confirmed((*owner).add)))
 	s.force = rpc.Register(c.Calls(), "hosts.force", rpc.Leader, atOwner(s, confirmed((*owner).force)))
 	s.report = rpc.Register(c.Calls(), "hosts.report", rpc.Leader, s.reportOn)

@@ -45,6 +45,8 @@ type Saved struct {
 
 	Skipping bool `cbor:"30,keyasint,omitempty"` // the listing under way has not reached some shard
 	Partial  bool `cbor:"31,keyasint,omitempty"` // no complete listing has reached every shard
+	// ForChosen, from version.Eighth, says that a mirror of chosen repos has saved this.
+	ForChosen bool `cbor:"32,keyasint,omitempty"`
 
 	// Failing is since when the host has given no page, and had no commit on the stream. Dead says that this has lasted.
 	Failing time.Time `cbor:"40,keyasint,omitzero"`
@@ -123,6 +125,7 @@ type Host struct {
 
 // Host takes over a host, until Forget is called.
 func (n *Node) Host(owner Owner, name string, saved Saved) *Host {
+	rescoped := saved.fitScope(n)
 	h := &Host{node: n, owner: owner, name: name, since: time.Now(), saved: saved}
 	// Nothing is known of the time before, so the host is due a listing; but not
 	// one so pressing that a failover makes all its hosts list at full speed.
@@ -142,6 +145,9 @@ func (n *Node) Host(owner Owner, name string, saved Saved) *Host {
 	if saved.Held {
 		n.countHeld(1)
 	}
+	h.mu.Lock()
+	h.saveIfLocked(rescoped)
+	h.mu.Unlock()
 	h.wakeAt(h.since)
 	h.wakeAt(h.saved.AskAt) // So overdue rounds keep their order.
 	return h
@@ -296,6 +302,7 @@ func (h *Host) Unsaved(now time.Time) (s Saved, ok bool) {
 	h.dirty, h.savedAt = false, now
 	parts := h.recordLocked(now)
 	s = h.saved
+	s.ForChosen = h.node.forChosen()
 	s.Ranges, s.Shards, s.Parts = slices.Clone(s.Ranges), slices.Clone(s.Shards), parts
 	return s, true
 }

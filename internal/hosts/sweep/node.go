@@ -44,6 +44,8 @@ type Config struct {
 	Log    *slog.Logger
 	// Chosen says that only some repos are mirrored.
 	Chosen bool
+	// SavesScope, if set, reports whether the cluster's version has Saved.ForChosen.
+	SavesScope func() bool
 }
 
 // Node schedules the hosts that one node owns.
