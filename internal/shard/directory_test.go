@@ -30,7 +30,7 @@ func (l *lastingLead) Strained() bool                { return l.strained.Load() 
 func (l *lastingLead) Confirm(context.Context) error { return nil }
 
 // leadAlone runs a shard with no stream, in the caller's bubble, until the test ends.
-func leadAlone(t *testing.T, h Hosts, r Resolver) (*Leader, *lastingLead) {
+func leadAlone(t *testing.T, h Hosts, r Resolver, beforeItRuns ...func(*Leader)) (*Leader, *lastingLead) {
 	logger := slog.New(slog.DiscardHandler)
 	db, err := pebbledb.Open(pebbledb.Options{Dir: "data", FS: vfs.NewMem(), Logger: logger})
 	require.NoError(t, err)
@@ -41,6 +41,9 @@ func leadAlone(t *testing.T, h Hosts, r Resolver) (*Leader, *lastingLead) {
 	lead := &lastingLead{shortLead: shortLead{ctx: t.Context(), entries: make(chan func(), 1000), db: db}}
 	l, err := New(env, 0, lead, func() bool { return false })
 	require.NoError(t, err)
+	for _, change := range beforeItRuns {
+		change(l)
+	}
 	var running sync.WaitGroup
 	running.Go(func() { require.NoError(t, l.Run()) })
 	running.Go(func() {

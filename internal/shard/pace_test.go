@@ -27,8 +27,7 @@ func TestReposAreLookedUpAheadOfTheExportOnlyWhileItIsSlow(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				began, asked := time.Now(), &counting{at: map[string]time.Time{}}
-				l, _ := leadAlone(t, mute{}, asked)
-				l.visits.Shards = 1000
+				l, _ := leadAlone(t, mute{}, asked, func(l *Leader) { l.visits.Shards = 1000 })
 				_, err := l.Listed(t.Context(), "https://host.test", []hosts.Listed{{DID: verifytest.DID(0), Active: true}})
 				require.NoError(t, err)
 				for seq := 1 << 20; len(asked.sofar()) == 0; time.Sleep(time.Second) {
