@@ -76,14 +76,14 @@ The machines are busy, and the profile is flat. These are shares of the CPU on t
 | Consumers' pages and tails | 9% | 4% |
 | Signatures | 1.6% | 2.4% |
 
-Signatures, the one part that cannot shrink, are a fortieth. No other part is over a fifth, so **no single fix halves the rest.** Seven areas were worked on at once, and each gave 2 to 12%.
+Signatures, the one part that cannot shrink, are a fortieth. No other part is over a fifth, so **no single fix halves the rest.** Seven areas were worked on at once, and none saved over an eighth of the CPU.
 A small repo is still some 35 rows in each of three stores, and each is logged, flushed and compacted: 23 KB written for 4.4 kept. Halving the load takes fewer rows, which is a change of format:
 
 1. One row for a repo until it is loaded, in place of a state with queue, owner and count rows.
 2. The change log in files, as packs are. A trial of both had a replica's part at 15 to 20 µs a repo, against 114 to 124.
 3. The index and small merges made once, and not on each replica.
 
-**Under traffic three nodes load only 1,200 repos a second.** Listings, the export and the large repos that commit come first, and take most of those 240 s. Hosts' lists are also read 9 to 14 times over during a load.
+**Under traffic three nodes load only 1,200 repos a second.** Listings, the export and the large repos that commit come first, and probably take most of those 240 s. Hosts' lists are also read 9 to 14 times over during a load.
 
 ## Twelve nodes
 
