@@ -16,6 +16,8 @@ A dagger marks a test that is expected to fail. The others have none yet.
 | Tap's consumer lapses | If one repo fails over one event a second, or moves keep restarting a failing event's five minutes. tap-7 and tap-10 are not fixed. |
 | fold-1 † | A full inbox or a change of key folds waiting commits (`bugs/a-fetch-of-a-healthy-repo-overtook-the-stream.md`). So does a late relay that has been quiet, and any resync past the eighth on a node while a relay is late; the last has no test. |
 | last-3 | A cached "active" undoes a listed takedown whose event was lost, for up to twice the cache's life, and six minutes at most. |
+| counts-9 †, public-4 | A `track` before the purge has ended needs a flag in the repo's state. A labeler that refuses `*` was not attempted, nor were marks-1, labels-2, keys-1, tree-1, resync-1 and jet-2. |
+| The new marks (`owed-marks.md`) | **No independent test has tried them,** and their cost to reads is not timed. Every deactivation raises `accounts` until its withdrawal ends, so a whole network may carry it often. The feed, exports and Tap still refuse a filter on a cut-off node's own word. A relay that fell mute is unmarked for a second after a node's return. |
 | Other skips | `finds/limits-waits.md` has four untraced runs that skipped commits. After a change of leader in an outage, a host whose clock is over six minutes slow is not awaited. A host's stream whose owner moves before its place is saved can leave a gap. |
 | record-10 † | `live` stays true while only one small host is heard. It needs the one measure of `live`. |
 | trust-2 † | No fix was tried. Trusting an old disk loses orders without a bucket, or if that is down for 30 s. An account that is chosen seconds before a loss is in no list, with no mark. |
