@@ -111,6 +111,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 
 ## The store
 
+- [Disk space has one owner](disk-space-has-one-owner.md)
 - [Packs keep base32 text as bits](packs.md)
 - [Packs in columns](packs-in-columns.md)
 - [Packs or rows, and folding one into the other](folding.md)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -9,10 +10,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/larkfeed/atmirror/internal/app"
 	"github.com/larkfeed/atmirror/internal/collections"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/query"
+	"github.com/larkfeed/atmirror/internal/replica"
 	"github.com/larkfeed/atmirror/internal/sched"
 	"github.com/larkfeed/atmirror/internal/shard"
 	"github.com/larkfeed/atmirror/internal/usage"
@@ -57,6 +61,7 @@ func (c *Config) env() (_ *shard.Env, err error) {
 		Limits: c.logLimits(), Chosen: c.Chosen, Signal: c.Signal, WholeNetwork: c.WholeNetwork, Collections: filter, Sched: sched.New(),
 	}
 	env.Pool.Sched = env.Sched
+	env.Disk.FS, env.Disk.Dir, env.Disk.Reserve = cmp.Or(c.FS, vfs.Default), c.Dir, replica.Reserve
 	if c.SeedFrom != "" {
 		if env.Seed, err = hosts.Name(c.SeedFrom); err != nil {
 			return nil, fmt.Errorf("the seed's URL: %w", err)

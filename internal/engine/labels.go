@@ -96,9 +96,7 @@ func (ls *labelling) follower(did string) *labels.Follower {
 			conn, _, err := n.hosts.OpenStream(ctx, machine.WebSocket{Dialer: websocket.Dialer{HandshakeTimeout: 20 * time.Second}}, url) //nolint:bodyclose // It comes closed.
 			return conn, err
 		},
-		Yield: func(ctx context.Context) error {
-			return n.yieldAs(ctx, sched.Load)
-		},
+		Yield: n.slowLabels,
 		Places: func(ctx context.Context, labeler string) (map[int]labels.Place, error) {
 			places, _, err := gather(ctx, n, ls.place, forAll(n, labeler))
 			return places, err
@@ -108,4 +106,12 @@ func (ls *labelling) follower(did string) *labels.Follower {
 			return followed, err
 		},
 	}
+}
+
+// slowLabels follows a full batch. It never stops the reader, since labels come in order and the next may be live, or a retraction.
+func (n *Node) slowLabels(ctx context.Context) error {
+	held, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	_ = n.yieldAs(held, sched.Load) // It fails only with its context.
+	return ctx.Err()
 }

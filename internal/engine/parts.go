@@ -57,6 +57,7 @@ func (n *Node) wireReads() {
 		apps = append(apps, query.AppRef{Name: a.Name, Version: a.Version})
 	}
 	n.views = query.NewViews(n.cluster, n.scrub)
+	n.env.OtherDisks = n.cluster.OtherDisks
 	n.Service = query.New(query.Config{
 		Views: n.views, Moments: n.moments, Apps: apps, Labelers: n.cfg.Labelers, Positions: logPositions{n, sync.OnceValue(time.Now)}, Identities: n.identitiesOf,
 		Sched: n.env.Sched, Date: n.env.Wall.Agreed, Listing: n.hosts.Listing,

@@ -106,6 +106,10 @@ type Stats struct {
 	UnheardRelays []string `json:"unheard_relays,omitempty"`
 	// ErasingStuck says why deleted data cannot leave the disk, if it cannot.
 	ErasingStuck string `json:"erasing_stuck,omitempty"`
+	// WaitsForDisk, from version.Eighth, names the repos that are too large for the free space.
+	WaitsForDisk string `json:"waits_for_disk,omitempty"`
+	// InboxBytes, from version.Eighth, is the size of the frames that wait in the shards that it leads.
+	InboxBytes int64 `json:"inbox_bytes,omitempty"`
 	// Directory is set on the node that reads the directory's export.
 	Directory *identity.Progress `json:"directory,omitempty"`
 
@@ -149,9 +153,11 @@ func (n *Node) Stats() Stats {
 		s.Streams = append(s.Streams, src.Status())
 	}
 	var reports []staleness.Report
+	var inboxBytes int64
 	unloaded := staleness.HostSample{}
 	n.leaders.Range(func(_, l any) bool {
 		s.Leads++
+		inboxBytes += l.(*shard.Leader).InboxBytes()
 		s.Replaying = s.Replaying || l.(*shard.Leader).Replaying() && n.cluster.ActiveVersion() >= version.Seventh
 		lacks := l.(*shard.Leader).Staleness()
 		reports = append(reports, lacks.Report)
@@ -161,6 +167,9 @@ func (n *Node) Stats() Stats {
 		}
 		return true
 	})
+	if n.cluster.ActiveVersion() >= version.Eighth {
+		s.WaitsForDisk, s.InboxBytes = n.env.Disk.Waiting(), inboxBytes
+	}
 	s.Staleness, s.Unloaded = staleness.Sum(reports), unloaded.Cut(reportedHosts, "node")
 	return s
 }

@@ -79,6 +79,9 @@ var rules = []struct {
 	{"DiskLow", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(n.Disk.DiskLow && !n.Disk.DiskFull, "node %s is nearly out of disk space, so backfill has stopped, and wipes and changes of collections wait", name)
 	})},
+	{"RepoLacksRoom", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
+		raise(n.WaitsForDisk != "", "node %s cannot fetch a repo for lack of disk space: %s", name, n.WaitsForDisk)
+	})},
 	{"ErasingStuck", Warning, eachNode(func(name string, n NodeStats, raise raiser) {
 		raise(n.ErasingStuck != "", "node %s cannot take deleted data off its disk: %s", name, n.ErasingStuck)
 	})},

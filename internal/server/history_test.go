@@ -162,6 +162,8 @@ func TestARelayWhoseTakedownsAreUnknownIsAnAlert(t *testing.T) {
 func TestAWipeThatIsStuckIsAnAlert(t *testing.T) {
 	s := &Status{Nodes: map[string]NodeStats{"a": {Stats: engine.Stats{ErasingStuck: "no room"}}}}
 	require.Equal(t, []Alert{{"ErasingStuck", Warning, "node a cannot take deleted data off its disk: no room"}}, alerts(s))
+	s.Nodes["a"] = NodeStats{Stats: engine.Stats{WaitsForDisk: "x needs more"}}
+	require.Equal(t, []Alert{{"RepoLacksRoom", Warning, "node a cannot fetch a repo for lack of disk space: x needs more"}}, alerts(s))
 	s.Nodes["a"] = NodeStats{Stats: engine.Stats{Layers: layers.Status{IndexStuck: "no room"}}}
 	require.Equal(t, []Alert{{"IndexStuck", Warning, "the index of node a has stopped growing, so apps' reads get slower: no room"}}, alerts(s))
 }

@@ -49,6 +49,7 @@ func (out metricSink) node(s engine.Stats) {
 	}
 	out.counter("fetched_records_total", "Records in the fetches that landed.", s.Records)
 	out.counter("fetched_bytes_total", "Bytes in the fetches that landed.", s.FetchedBytes)
+	out.gauge("inbox_bytes", "Size of the events that wait in the shards that this node leads.", float64(s.InboxBytes))
 	out.counter("lookups_total", "Lookups of a DID.", s.Lookups)
 	out.counter("parks_total", "Times that an app failed on a change.", s.Parks)
 	out.counter("cross_zone_bytes_total", "Bytes, both ways, on the connections that this node has opened to other zones.", s.CrossZoneBytes)

@@ -86,8 +86,8 @@ func (l *Leader) headAt(ctx context.Context, host string, r *actor.Repo) (*verif
 			return nil, err
 		}
 		defer body.Close()
-		x := verify.NewExport(l.jobs.Spool)
-		defer x.Close()
+		x, done := l.jobs.Peek()
+		defer done()
 		root, _ := x.Add(io.LimitReader(body, limit)) // The commit is named by its hash, and nothing else is needed.
 		head, err := x.Commit(root)
 		if err != nil {

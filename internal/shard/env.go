@@ -34,6 +34,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/changelog"
 	"github.com/larkfeed/atmirror/internal/clock"
 	"github.com/larkfeed/atmirror/internal/collections"
+	"github.com/larkfeed/atmirror/internal/diskspace"
 	"github.com/larkfeed/atmirror/internal/firehose"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/hoststream"
@@ -55,8 +56,11 @@ type Env struct {
 	DB      *pebble.DB
 	TempFS  vfs.FS // holds TempDir; a write to it fails if the disk is full
 	TempDir string
+	Disk    diskspace.Disk
 	Shards  int
 	Logger  *slog.Logger
+	// OtherDisks, if set, asks a shard's other replicas for their free space.
+	OtherDisks func(ctx context.Context, shard int) []diskspace.Other
 	// ActiveVersion is the cluster's. Rows are written in [entry.Log.Version].
 	ActiveVersion func() int
 

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
 	"github.com/larkfeed/atmirror/internal/changelog"
+	"github.com/larkfeed/atmirror/internal/diskspace"
 	"github.com/larkfeed/atmirror/internal/memory"
 	"github.com/larkfeed/atmirror/internal/shard/apps"
 	"github.com/larkfeed/atmirror/internal/shard/change"
@@ -63,6 +64,7 @@ type Leader struct {
 
 	spot          spotChecks
 	ordering      atomic.Bool // orderSweeps is running
+	inboxBytes    atomic.Int64
 	streams       []*stream
 	misses        misses
 	timers        timers
@@ -137,7 +139,10 @@ func New(env *Env, id int, lead entry.Lead, overtaken func() bool) (*Leader, err
 	l.refiltering.ordered, l.settings.changed = syncx.NewSignal(), syncx.NewSignal()
 	l.jobs = &resync.Shard{
 		Leader: port{l}, Shard: l.changes, Hosts: env.Hosts, DB: env.DB, Spool: verify.Spool{FS: env.TempFS, Dir: env.TempDir},
-		Seed: env.Seed, Stats: &env.Stats.Fetches, Waiters: &env.waiters, Logger: l.logger,
+		Disk: &env.Disk, Seed: env.Seed, Stats: &env.Stats.Fetches, Waiters: &env.waiters, Logger: l.logger,
+	}
+	if env.OtherDisks != nil {
+		l.jobs.OtherDisks = func() []diskspace.Other { return env.OtherDisks(l.ctx, id) }
 	}
 	l.wireJobs()
 	l.fitTracksPlaced()
@@ -189,6 +194,7 @@ func (l *Leader) start() error {
 	if err := l.Reviews.Load(l.env.Era(l.ID()), l.suspectLoss); err != nil {
 		return err
 	}
+	l.countInboxes()
 	close(l.running)
 	l.spawn(l.housekeep)
 	l.spawn(func() error { return l.apps.Build(port{l}) })

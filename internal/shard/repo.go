@@ -186,6 +186,7 @@ func (r *repo) save(p *change.Prepared) error {
 			l.consumers.NoteLoad(e.Changes(), r.saved.InLog, r.InLog)
 			changelog.NoteUnloaded(e.Changes(), r.DID, &r.saved.State, &r.State)
 			l.stored.add(r.DID)
+			l.inboxBytes.Add(r.InboxBytes - r.saved.InboxBytes)
 			e.SetState(&r.saved, &r.Repo)
 		}
 		e.After(after)

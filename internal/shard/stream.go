@@ -327,7 +327,9 @@ func (r *repo) buffer(ev *verify.Event, frame []byte) error {
 			return err
 		}
 	}
-	if r.Buffer(r.l.world(), ev, len(frame)) {
+	if w := r.l.world(); !r.diskKeeps(frame) {
+		r.DropFrame(w, ev)
+	} else if r.Buffer(w, ev, len(frame)) {
 		r.writes().PutInbox(r.ID, store.InboxRow{Key: key, Stored: actor.Stored{Asked: r.Asked}, Frame: frame})
 		r.l.env.Stats.Buffered.Add(1)
 		if r.job.Job != nil {

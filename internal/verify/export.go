@@ -30,6 +30,8 @@ type Spool struct {
 	Dir         string // for the temporary file; the system's if empty
 	MemoryBytes int64  // blocks beyond this go to the file; DefaultMemoryBytes if 0
 	MaxBytes    int64  // bounds each CAR, all blocks together, and a walk's entries; MaxExportBytes if 0 or more
+	// Room, if set, is asked before a large file grows by so many more bytes.
+	Room func(written, more int64) error
 }
 
 // Export is a set of blocks from one or more CARs, in which to look for a repo.
@@ -49,8 +51,13 @@ type Export struct {
 func NewExport(s Spool) *Export {
 	s.MemoryBytes = cmp.Or(s.MemoryBytes, DefaultMemoryBytes)
 	s.MaxBytes = min(cmp.Or(s.MaxBytes, MaxExportBytes), MaxExportBytes)
-	return &Export{limits: s, blocks: spool.New(cmp.Or(s.FS, vfs.Default), s.Dir, s.MemoryBytes, s.MaxBytes)}
+	x := &Export{limits: s, blocks: spool.New(cmp.Or(s.FS, vfs.Default), s.Dir, s.MemoryBytes, s.MaxBytes)}
+	x.blocks.Room = s.Room
+	return x
 }
+
+// FileBytes returns the size of the temporary file.
+func (x *Export) FileBytes() int64 { return x.blocks.FileBytes() }
 
 type readBuffer [32 << 10]byte
 

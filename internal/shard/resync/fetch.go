@@ -52,15 +52,16 @@ func (j *Job) fetch(state *actor.State) func(*actor.Repo) {
 	if s.confirmLately(j.ctx) != nil {
 		return func(*actor.Repo) {}
 	}
-	x := verify.NewExport(s.Spool)
-	defer x.Close()
-	err := verify.ErrIncomplete
-	if (state.Records >= sinceRecords || state.RefusedRecords > 0) && !state.Forced && !state.Damaged && s.IsWhole(state) {
-		err = j.fetchFrom(x, state.Rev, state)
-	}
-	if (errors.Is(err, verify.ErrIncomplete) || refusesSince(err)) && j.ctx.Err() == nil {
-		err = j.fetchFrom(x, 0, state)
-	}
+	err := j.withExport(state, func(x *verify.Export) error {
+		err := verify.ErrIncomplete
+		if (state.Records >= sinceRecords || state.RefusedRecords > 0) && !state.Forced && !state.Damaged && s.IsWhole(state) {
+			err = j.fetchFrom(x, state.Rev, state)
+		}
+		if (errors.Is(err, verify.ErrIncomplete) || refusesSince(err)) && j.ctx.Err() == nil {
+			err = j.fetchFrom(x, 0, state)
+		}
+		return err
+	})
 	if verdict, ok := errors.AsType[*hosts.RepoError](err); ok && j.host != s.Seed {
 		claim, by, confirmed := ClaimOf(verdict.Status()), actor.ByExport, true
 		if claim.Status == actor.Deleted && state.Loaded() {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkfeed/atmirror/internal/actor"
 	"github.com/larkfeed/atmirror/internal/atp"
+	"github.com/larkfeed/atmirror/internal/diskspace"
 	"github.com/larkfeed/atmirror/internal/hosts"
 	"github.com/larkfeed/atmirror/internal/shard/change"
 	"github.com/larkfeed/atmirror/internal/store"
@@ -71,6 +72,9 @@ type Shard struct {
 	Hosts Relays
 	DB    *pebble.DB
 	Spool verify.Spool
+	Disk  *diskspace.Disk
+	// OtherDisks returns those of the shard's other replicas.
+	OtherDisks func() []diskspace.Other
 	// Seed is the host name of the mirror that first fetches go to, or "".
 	Seed    string
 	Stats   *Fetches
@@ -96,7 +100,7 @@ type Job struct {
 	turn      Turn
 	class     actor.Class
 	ctx       context.Context
-	cancel    context.CancelFunc
+	cancel    context.CancelCauseFunc
 	awaited   syncx.Signal // raised while the repo has commits in its inbox
 
 	step     step
@@ -105,6 +109,7 @@ type Job struct {
 	unheard  []string          // relays that failed to answer
 	asked    map[string]uint64 // the others, with how many gaps each had had by then
 	attempt  actor.Attempt
+	room     *diskspace.Claim
 	received bool          // the host has begun to send an export
 	sending  time.Duration // for so long
 	sent     int64         // so many bytes
@@ -128,18 +133,18 @@ const (
 // NewJob returns a job, which the caller must end with Cancel.
 func (s *Shard) NewJob(ctx context.Context, host, did string, turn Turn) *Job {
 	j := &Job{shard: s, did: did, host: host, turn: turn, class: turn.Class(), awaited: syncx.NewSignal()}
-	j.ctx, j.cancel = context.WithCancel(ctx)
+	j.ctx, j.cancel = context.WithCancelCause(ctx)
 	return j
 }
 
 // Cancel ends the job's requests.
-func (j *Job) Cancel() { j.cancel() }
+func (j *Job) Cancel() { j.cancel(nil) }
 
 // CancelIfVoid runs on the queue, after a step that began with the repo at oldHost.
 // A request to a host that the repo has left would keep the new host's turn waiting.
 func (j *Job) CancelIfVoid(r *actor.Repo, oldHost string) {
 	if r.Fetching && r.Void(j.attempt) || j.host == oldHost && r.Host != oldHost {
-		j.cancel()
+		j.cancel(nil)
 	}
 }
 

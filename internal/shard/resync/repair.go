@@ -125,6 +125,9 @@ func (j *Job) restore(x *verify.Export, head verify.Commit, root atp.CID, undo m
 			}
 			commit = string(head.Block)
 		}
+		if err := j.claimCopy(x); err != nil {
+			return nil, err
+		}
 		return rewrite(p, j.did, base, commit, func(fn func(atp.Entry) error) error { return s.undone(x, root, undo, base, p.Keeps, fn) })
 	})
 }

@@ -48,6 +48,9 @@ func (j *Job) snapshot(x *verify.Export, head verify.Commit) change.Bulk {
 			if err == nil {
 				ops = change.OpsOf(small)
 			} else if errors.Is(err, change.ErrLarge) {
+				if err := j.claimCopy(x); err != nil {
+					return nil, err
+				}
 				copyID, fresh = p.NewID(), true
 				packed, err = p.Pack(base, copyID, func(fn func(atp.Entry) error) error { return x.Walk(head.Data, fn) })
 			}

@@ -29,6 +29,7 @@ const (
 // pages would count as the process's memory.
 type file struct {
 	f       vfs.File
+	room    func(written, more int64) error
 	written int64  // a multiple of writeBytes, so that a cached line never changes
 	tail    []byte // follows the written bytes
 	lines   [cacheLines]*[lineBytes]byte

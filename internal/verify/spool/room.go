@@ -3,7 +3,6 @@ package spool
 import (
 	"errors"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/larkfeed/atmirror/internal/memory"
@@ -32,8 +31,6 @@ var (
 	indexes = memory.Budget{Size: max(memory.Share(4<<30, 4), 256<<20)} // The largest index fits.
 	// wantedAt is when a brisk set last found no room there.
 	wantedAt atomic.Pointer[time.Time]
-	// spareDiskBytes are left for the store, whose writes wait while the disk is full.
-	spareDiskBytes uint64 = 1 << 30
 )
 
 // charge pays for an index's growth to so many bytes.
@@ -64,12 +61,12 @@ func (x *index) keepUp() error {
 
 func (x *index) slow() bool { return max(x.stepAt.Sub(x.stepBefore), time.Since(x.stepAt)) > slowAfter }
 
-// mayGrow looks at the disk each time that n more bytes pass a step.
+// mayGrow asks for the next step each time that n more bytes pass one.
 func (f *file) mayGrow(n int64) error {
-	var disk syscall.Statfs_t
-	if f.written/diskStepBytes != (f.written+n)/diskStepBytes &&
-		syscall.Fstatfs(int(f.f.Fd()), &disk) == nil && disk.Blocks > 0 && disk.Bavail*uint64(disk.Bsize) < spareDiskBytes {
-		return diskError(ErrNoRoom)
+	if f.room != nil && f.written/diskStepBytes != (f.written+n)/diskStepBytes {
+		if err := f.room(f.written, n+diskStepBytes); err != nil {
+			return diskError(err)
+		}
 	}
 	return nil
 }

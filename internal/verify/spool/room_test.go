@@ -2,7 +2,6 @@ package spool
 
 import (
 	"encoding/binary"
-	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,9 +60,8 @@ func TestATricklingDownloadGivesUpRoomThatAnotherWants(t *testing.T) {
 }
 
 func TestALargeExportLeavesTheLastOfTheDiskToTheStore(t *testing.T) {
-	defer func(spare uint64) { spareDiskBytes = spare }(spareDiskBytes)
-	spareDiskBytes = math.MaxUint64
 	s := New(vfs.Default, t.TempDir(), 0, MaxBytes)
+	s.Room = func(_, _ int64) error { return ErrNoRoom }
 	defer s.Close()
 	var err error
 	for data := make([]byte, 100_000); err == nil && s.Size() < 2*diskStepBytes; {

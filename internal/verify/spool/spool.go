@@ -47,6 +47,9 @@ var seed = maphash.MakeSeed()
 
 // Set is a set of blocks. It is not safe for concurrent use.
 type Set struct {
+	// Room, if set, is asked before a large file grows.
+	Room func(written, more int64) error
+
 	fs                    vfs.FS
 	dir                   string
 	memoryBytes, maxBytes int64
@@ -74,6 +77,14 @@ func (s *Set) Len() int { return s.index.count }
 
 // InMemory reports whether every block is in memory.
 func (s *Set) InMemory() bool { return s.file == nil }
+
+// FileBytes returns the size of the temporary file.
+func (s *Set) FileBytes() int64 {
+	if s.file == nil {
+		return 0
+	}
+	return s.file.written
+}
 
 // Put copies a block into the set, unless it is there. It refuses one that does not match its CID.
 // One that is too large is kept as an empty block.
@@ -129,6 +140,7 @@ func (s *Set) room(n int) (*[]byte, int64, error) {
 		if s.file, err = createFile(s.fs, s.dir); err != nil {
 			return nil, 0, err
 		}
+		s.file.room = s.Room
 		s.hold(writeBytes)
 	}
 	return &s.file.tail, s.fileStart() + s.file.size(), s.file.flush()
@@ -282,6 +294,6 @@ func (s *Set) Close() (err error) {
 	if s.file != nil {
 		err = s.file.close()
 	}
-	*s = New(s.fs, s.dir, s.memoryBytes, s.maxBytes)
+	*s = Set{Room: s.Room, fs: s.fs, dir: s.dir, memoryBytes: s.memoryBytes, maxBytes: s.maxBytes}
 	return err
 }
