@@ -217,7 +217,8 @@ On starved cores, 9 of 96 joined nodes had garbage in the file with the most liv
 The files were exactly two or four times their live size, so we guess that a shard was copied more than once. That is not traced.
 The tests now count only the bytes that rows name, and flip one of those. Their assertions are the same, and all those runs passed.
 
-## Two faults of set-up
+## Three faults of set-up
 
 - `TestDeadHostsAreOnlyTimers` counted the idle goroutines before its rig had started its own, and so found one too many later. My first guess was that `runtime.NumGoroutine` counts one that has just ended; an exact count failed too.
 - `TestATableIsCompactedOnceNothingNeedsItsDamagedBlock` looked for one stretch of each pack in a compressed table, and once found none to damage. It now tries every stretch.
+- `TestConsumerTakesEachChangeOnceAcrossNodes` made four connections for three, in twice its usual time. By reading, its dead node was a closed server whose port the next server got. It now uses port 1.

@@ -34,6 +34,7 @@ A dagger marks a test that is expected to fail. The others have none yet.
 ### Stops and delays
 
 - A slow or hanging repo still fills its shard's room: stress-3's second half †, app-1 and huge-1.
+- **No independent test has tried the owner of disk space** (`disk-space-has-one-owner.md`). Inboxes go by the leader's disk, so they can fill a much smaller follower. Fetches under 16 MB claim no room, erase-1 is untouched, and the random tests have no small disks. stress-2's script races in its set-up, and passes only with a pause there.
 - waits-6 † and waits-7: twenty long downloads, or 150 accounts that hang, hold a host's repairs for over ten minutes. A repo that finds its route down still counts that as its own failure. The other routes and the directory have not been checked for crawl-1's mistake.
 - rows-1 to 3 (`finds/limits-rows.md`): two kinds of ClickHouse view still stop the sink after a crash, and a correlated `LIMIT 1` fails on the lake's view.
 - On a store that takes both of two racing writes, the lake's view can go back in time, and its guide does not say so.
@@ -59,7 +60,7 @@ Repeat a changed test's **whole package**: 39da95b2 was refused for a test that 
 The readers' verdicts are in `finds/limits-harm.md`, `limits-tap.md`, `limits-waits.md`, `limits-rows.md` and `limits-last.md`.
 
 - Six tests of the planner are looser, and none bounds leads that go to and fro (`finds/speed-leads.md`). `TestOlderWorkEndsFirstButAHugeRepoHoldsNobodyUp` takes its bound from the product's floor.
-- No second reader has seen the changes to `TestDeadHostsAreOnlyTimers` and `TestATableIsCompactedOnceNothingNeedsItsDamagedBlock`. Both were in the set-up.
+- No second reader has seen the changes to `TestDeadHostsAreOnlyTimers`, `TestATableIsCompactedOnceNothingNeedsItsDamagedBlock`, `TestConsumerTakesEachChangeOnceAcrossNodes`, the spool's test of room and the shard's test of the export's pace. All were in the set-up.
 - Two tests allow a purge 8.5 minutes, for 5. The engine's tests of gates start at version 7, and no longer at 6.
 - Seven of Tap's deleted tests of holds had no equally strict successor, and four gaps have tests since. Three of the four tests of the old waits have weaker successors.
 - `TestALoneNodeSaysWhatItCannotRepair` lets a merge end two of seven damaged stages before any is reported.

@@ -40,11 +40,9 @@ func TestConsumerTakesEachChangeOnceAcrossNodes(t *testing.T) {
 		firstPart = `{"changes":[{"kind":"snapshot","did":"b","rev":"2","ops":[{"path":"x"}],"more":true}]}`
 		lastPart  = `{"changes":[{"kind":"snapshot","did":"b","rev":"2","ops":[{"path":"y"}]}],"cursor":"c2"}`
 	)
-	dead := httptest.NewServer(nil)
-	dead.Close()
 	urls := []string{
 		scriptedNode(t, "", "c1", true, `{"changes":[{"kind":"commit","did":"a","rev":"1"}],"cursor":"c1"}`, firstPart),
-		dead.URL,
+		"http://127.0.0.1:1", // The port of a closed server could be given to the next.
 		scriptedNode(t, "c1", "", false, firstPart),
 		scriptedNode(t, "c1", "", false, firstPart, lastPart),
 	}
