@@ -117,3 +117,33 @@ So catching up still misses 80% of the best rate. In the last run it follows the
 
 In `slow-node.toml` on 4116ff00, one node was stopped for two thirds of the time. No timed commit was over 1.2 s late. After 170 s the cluster had loaded 60% of what it had without the fault, and the whole load ran at 69% of that rate.
 The slow node kept its leads for 50 s, and loaded almost nothing meanwhile. The run without the fault had a node with stolen cores too, which flatters both shares.
+
+## Against the releases, on one quiet machine
+
+Three runs of each build in turn on 32 cores, with one simulator and a new seed for each pair.
+
+| `one-machine.toml` | d3119853 | 8b7a67bf | Wanted |
+|---|---|---|---|
+| Time to load, s | 196, 179, 179 | **164, 159, 160** | 90 |
+| Half of the repos | 141, 128, 123 | 101, 99, 97 | |
+| 90% | 184, 168, 167 | 151, 147, 145 | |
+| CPU for a record, µs | 168, 153, 150 | 128, 125, 125 | |
+| p99 lag in the worst 10 s | 0.45, 0.35, 0.33 | 0.20, 0.14, 0.21 | No worse |
+| Commits timed | 62% | 86% | |
+| Lookups | 37,000 to 39,000 | 4,400 to 4,700 | |
+| Peak memory, GB | 2.8 to 2.9 | 2.0 to 2.1 | No more |
+
+**Half of the time is missed: it is 0.88.** The nodes use 17.5 of their 24 cores, so even all 24 would need 116 s. The first 30 s are slower than before, with 4 to 5% loaded against 7 to 10, since keys go first. 886c3343 took 107 to 118 s in an earlier series.
+
+| `cost.sh` and `load.sh` | 886c3343 | cbfdeb8c |
+|---|---|---|
+| CPU for a commit, µs | 318, 330, 308 | **397, 431, 415** |
+| Bytes written for one, KB | 8.6, 8.8, 9.2 | **11.3, 12.9, 12.5** |
+| From reading it to applying it, ms | 18, 19, 18 | 13, 14, 13 |
+| Repos of real sizes: thousand records a second | 818, 934, 996 | 931, 933, 810 |
+| CPU for a record, µs | 17.0, 14.2, 12.7 | 16.3, 16.5, 17.3 |
+| Bytes written for one | 349, 329, 328 | 202, 202, 213 |
+| Bytes kept | 162, 156, 155 | 185, 183, 195 |
+
+The host was busy in five of those six runs. **A commit still costs 1.3 times the CPU,** as it did before this work (393 to 449 µs).
+[A model on four cores](a-commit-against-the-release.md) had promised 1.0 to 1.1, so its gains do not carry over to 15,000 a second on 24, or something else took them. That is not traced: profile both builds at this size first.
