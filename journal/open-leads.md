@@ -72,6 +72,7 @@ The readers' verdicts are in `finds/limits-harm.md`, `limits-tap.md`, `limits-wa
 **First,** from the runs at full size:
 
 - `one-machine.toml` takes 0.88 of d3119853's time, where half is wanted, and a commit 1.3 times 886c3343's CPU. Gains on four cores did not show at full size, so profile there.
+- `burst/wide` times 60 to 64% of its commits, and its p99 was higher than d3119853's in all three pairs, on a busy host. Try the gate's `targetLatency` at 8 ms.
 - Jobs that wait for a socket, and finished downloads that wait for a key, have no bound for the node: 34,000 and 11,000 on twelve nodes with a failing relay. After that gap, loads stayed at 300 a second.
 - The last tenth of a load takes 100 s, since leads do not follow the repos that are left. Hosts' lists are read 9 to 14 times over during a load.
 - A slow node kept its leads for 50 s: the planner's rule for full cores did not fire, and why is not traced. `ramp.toml` catches up at under 80% of its best rate.

@@ -147,3 +147,14 @@ Three runs of each build in turn on 32 cores, with one simulator and a new seed 
 
 The host was busy in five of those six runs. **A commit still costs 1.3 times the CPU,** as it did before this work (393 to 449 µs).
 [A model on four cores](a-commit-against-the-release.md) had promised 1.0 to 1.1, so its gains do not carry over to 15,000 a second on 24, or something else took them. That is not traced: profile both builds at this size first.
+
+| `burst/wide` | d3119853 | aa955d97 |
+|---|---|---|
+| Commits timed, where 75% must be | 52, 45, 51% | **64, 60, 61%** |
+| Thousand records a second under traffic | 414, 378, 414 | 479, 455, 463 |
+| p99 lag in the worst 10 s | 0.10, 0.26, 0.11 | **0.25, 0.30, 0.23** |
+| The same while a node is killed | 0.22, 0.25, 0.23 | 0.20, 0.47, 0.16 |
+| Peak memory, GB | 2.7, 1.8, 2.0 | 2.9, 2.6, 2.8 |
+| Seconds that the cores waited for their host | 3, 91, 3 | 26, 64, 56 |
+
+All six runs fail, on the first row alone. The p99 is higher in each pair. That may be the busy host, which also gave the release 0.26 s, or the gate, which now allows 20 ms of scheduler latency where it allowed 2. A run with `targetLatency` at 8 ms would tell.
