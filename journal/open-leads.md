@@ -55,6 +55,15 @@ Repeat a changed test's **whole package**: 39da95b2 was refused for a test that 
 - Of the nine fresh seeds that failed on 4dd160dd, seven pass now. `TestUpgradeSeeds/63201010` never failed again, and which hole 63101500 met is not traced.
 - `TestAFlippedByteIsNeverServedByOneOfThree` with `.sst` at version 7, which is not among its cases, emptied the whole disk once.
 
+### Owed to the rules
+
+- **No test that is expected to fail:** the jobs with no bound, the resync's six minutes, the rollback's `/restartz`, public-4, and each row above that has no dagger.
+- **No independent test:** the new marks, the owner of disk space, the cap on waiting downloads, the grant's fix in its final form, and the limiter's two fixes. The two tests of the speed changes had 28 minutes each.
+- **Not seen to fail without their change:** the tests of the write budget and of rollouts, T6, and most of those of keys and of the feed's tails. `TestFewDownloadsWaitLongForAStream` tests only the new cap; the finder's script shows the fix.
+- **Under 100 repeats:** `small/slow-node.toml` (21).
+- **No second reader is on record** for the shorter `audit/drill/play.go`, `audit/judge/channel.go` and its test, `examples/languages/apply_test.go`, `layers/mergerows_test.go` and `query/turns_test.go`. The last lost its case of fewer turns, with that mechanism.
+- On the final code, the upgrade from d3119853 has run only as `upgrade/small.toml`, once. It passed.
+
 ### Tests that are less strict
 
 The readers' verdicts are in `finds/limits-harm.md`, `limits-tap.md`, `limits-waits.md`, `limits-rows.md` and `limits-last.md`.
